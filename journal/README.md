@@ -32,6 +32,8 @@ Start with [the flush](decisions/flush-and-primary-partition.md), [operation IDs
 - [A node's return, and its first flush](decisions/quiet-return.md)
 - [Finding a network that is back](decisions/lost-network.md)
 - [How soon an HTTP client should give up on a node](decisions/http-retries.md)
+- [Judging links by probes and repairs](decisions/judging-paths.md)
+- [Large requests go ahead in slices](decisions/slices.md)
 - [Leaving a sequencer that is late or slow](decisions/early-takeover.md)
 - [Measuring downtime](decisions/downtime.md)
 - [Moving a group's replicas](decisions/roster-moves.md)
@@ -165,6 +167,7 @@ Start with [the flush](decisions/flush-and-primary-partition.md), [operation IDs
 
 ### Workers
 
+- [A restarted worker that need not wait](decisions/resuming-at-once.md)
 - [The clock by which a Worker judges its lease](decisions/lease-clocks.md)
 
 ## Measurements

@@ -2,6 +2,8 @@
 
 Topic: Replication and failover
 
+[A judge by probes](judging-paths.md) has since replaced this one.
+
 This replaces the rules for [a bad link](../bugs/sequencer-behind-a-bad-link.md), [a busy one](../bugs/busy-link-taken-for-bad.md), [a slow intake](../bugs/sequencer-with-a-slow-intake.md),
 [long links](../bugs/long-links-taken-for-slow.md) and [many peers](../bugs/many-peers-on-a-slow-network.md).
 

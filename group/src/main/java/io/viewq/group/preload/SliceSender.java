@@ -44,6 +44,9 @@ final class SliceSender {
 
   private static final int OPENING_ROUND_TRIPS = 4;
 
+  /** A message waits for its last peer, so none should be further ahead than this. */
+  private static final int LEAD_BYTES = 32 << 10;
+
   /** A device's large result passes an import's batches, while like sizes go in turn. */
   private static final Comparator<Copy> ORDER =
       comparingInt((Copy copy) -> Integer.numberOfLeadingZeros(copy.upload.bytes.length) / -2)
@@ -107,6 +110,7 @@ final class SliceSender {
     final NodeId node;
     final Queue<Copy> unsent = new PriorityQueue<>(ORDER);
     final SliceWindow window;
+    long unsentBytes;
     long arrivedBytes;
 
     /** Any group's, to ask how the link is doing. */
@@ -150,6 +154,7 @@ final class SliceSender {
       Copy copy = new Copy(upload, peer, ++serials);
       upload.unfinished.put(node, copy);
       peer.unsent.add(copy);
+      peer.unsentBytes += message.length;
       fill(peer, nowMillis);
     }
   }
@@ -168,6 +173,7 @@ final class SliceSender {
           peer.node, new Slice(++serials, upload.id, upload.bytes.length, copy.sentBytes, part));
       peer.window.sent(serials, bytes, nowMillis);
       copy.sentBytes += bytes;
+      peer.unsentBytes -= bytes;
       if (copy.sentBytes == upload.bytes.length) {
         peer.unsent.remove();
       }
@@ -180,7 +186,7 @@ final class SliceSender {
       return;
     }
     long nowMillis = clock.monotonicMillis();
-    peer.arrivedBytes += peer.window.acknowledged(ack, lateMillis, nowMillis);
+    peer.arrivedBytes += peer.window.acknowledged(ack, lateMillis, isAhead(peer), nowMillis);
     Upload upload = uploads.get(ack.id());
     Copy copy = upload == null ? null : upload.unfinished.get(from);
     if (copy != null && ack.heldBytes() == 0) {
@@ -189,6 +195,15 @@ final class SliceSender {
       complete(copy, nowMillis);
     }
     fill(peer, nowMillis);
+  }
+
+  private boolean isAhead(Peer peer) {
+    for (Peer other : peers.values()) {
+      if (other.unsentBytes > peer.unsentBytes + LEAD_BYTES) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private void complete(Copy copy, long nowMillis) {
@@ -206,6 +221,7 @@ final class SliceSender {
     Upload upload = copy.upload;
     if (copy.sentBytes < upload.bytes.length) {
       copy.peer.unsent.remove(copy);
+      copy.peer.unsentBytes -= upload.bytes.length - copy.sentBytes;
     }
     upload.unfinished.remove(copy.peer.node);
     if (upload.unfinished.isEmpty()) {

@@ -71,8 +71,10 @@ final class SliceWindow {
    * Takes the acknowledgement of a slice, and returns how many bytes that has freed.
    *
    * @param lateMillis by how much this node's thread has lately been late
+   * @param isAhead whether another peer has much more still to get. This one then aims at half the
+   *     queue, and so yields to it if the two share an uplink
    */
-  long acknowledged(SliceAck ack, long lateMillis, long nowMillis) {
+  long acknowledged(SliceAck ack, long lateMillis, boolean isAhead, long nowMillis) {
     long before = arrivedBytes;
     while (!isEmpty() && inFlight.element().serial() <= ack.serial()) {
       Sent slice = inFlight.remove();
@@ -90,15 +92,18 @@ final class SliceWindow {
               roundTripMillis - leastRoundTripMillis);
       long carriedBytes = arrivedBytes - slice.arrivedBefore();
       // The constant evens out the shares of peers behind one uplink.
-      resize(carriedBytes * growthAt(queueMillis) + leastBytes, nowMillis);
+      resize(
+          carriedBytes * growthAt(queueMillis, isAhead ? QUEUE_MILLIS / 2 : QUEUE_MILLIS)
+              + leastBytes,
+          nowMillis);
     }
     return arrivedBytes - before;
   }
 
-  private double growthAt(long queueMillis) {
-    return queueMillis < QUEUE_MILLIS
-        ? 1 + (MOST_GROWTH - 1) * (1 - queueMillis / QUEUE_MILLIS)
-        : (roundTripMillis - queueMillis + QUEUE_MILLIS) / roundTripMillis;
+  private double growthAt(long queueMillis, double targetMillis) {
+    return queueMillis < targetMillis
+        ? 1 + (MOST_GROWTH - 1) * (1 - queueMillis / targetMillis)
+        : (roundTripMillis - queueMillis + targetMillis) / roundTripMillis;
   }
 
   private void resize(double fitting, long nowMillis) {

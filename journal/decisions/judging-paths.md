@@ -1,0 +1,62 @@
+# Judging links by probes and repairs
+
+Topic: Replication and failover
+
+This replaces [the speed trials](comparing-links.md).
+
+## Problem
+
+A sequencer that could send half of what it did kept devices waiting for 3.6 s, and one that lost 10% of its packets for 1.8 s. A trace showed that the evidence was there after 100 ms.
+Probes on the narrow link aged by 0.6 ms each millisecond at all four peers, and under loss TCP repaired 14 to 17 packets in the first 50 ms, against none elsewhere.
+But the old judge needed 250 ms of lateness, a second of that, and then a trial with padding. Under loss each link stalled for 200 ms at a time, which is Linux's least timeout, and peers forgave the node one by one.
+
+On machines with stolen CPU, 21 of 29 takeovers had [no fault](the-chain.md).
+
+## Design
+
+| part | rule | why |
+|---|---|---|
+| Probe | The link's existing call, now at every tick. The lag is the number unanswered, times 10 ms, less the least recent round trip | 0.4.0 echoes it, so no level is needed, and a mixed cluster has no second judge. Counting ticks makes a node's own pause add nothing |
+| Lag | Over 60 ms plus twice that of *every* comparable peer, and over twice the longest lag that has lately ended by itself | With the median, a fault of all but one peer blames the rest. The maximum also allows only one suspect at a time |
+| Loss | Ticks in which TCP repaired 2% of the packets, with a memory of 250 ms: over 5 plus three times every other peer's | Counting packets would depose a sequencer for one burst that TCP mends in a millisecond |
+| Sites | A peer at another site is compared only with third sites | They share this site's uplink, and not that peer's |
+| Pause | After a verdict, no other peer gets one for 10 s, and four times as long if the trouble has followed the roles | A network that is narrow for all looks like a narrow sequencer, and only trying another tells them apart |
+| Return | After 10 s. A relapse during the hand-back makes it four times as long | Groups already went back one by one over 10 s, so the first that is too many ends the try. No new rule was needed |
+| Habit | If 5 of the last 24 periods of 2.5 s each had a stall of over 30 ms, four times the fifth longest is tolerated, up to 1 s. A node's own stalls also stretch its suspicions | Stalls from a lack of CPU have a long tail, so twice the longest of the last 10 s is soon exceeded. One JVM's start makes no habit |
+| Timeout | `TCP_RTO_MIN_US` is 20 ms on all peer links | 10 ms is refused by kernels that tick 100 times a second |
+
+`OwnLinks`, `SpeedTrial`, `Congestion`, `Direction`, the padding, the stamps, the count of each peer's bytes and the search's waits of 5 and 10 s are gone.
+A node of 0.4.0 gets no stamps from this one, so it never finds that link full, and goes by heartbeats alone.
+
+The probes ride in writes that a busy node makes anyway, and stop while it rests.
+
+## What failed
+
+- **No excuse for large messages.** On a network that is slow for all, one entry then deposed each sequencer in turn, and expired before it was ordered. Lag that arises while a frame of over 16 KiB arrives is now left out.
+  The price: a narrow link that carries only such frames is not found by its probes. The trials did find that. [Slices](slices.md) remove most such frames.
+- **An excuse that ran out with time.** The small messages behind a large one drain slowly, and were held against the link. The excuse is now an amount, which shrinks with the lag.
+- **Taking the limit for silence as the least limit for lag,** so that a tolerated pause would not count. A narrow link delivers in bursts, and each gap raised that limit. On a quiet machine the probes then never fired, and the wait was 2,361 ms.
+  A pause is now told from a lag by whether the peer was heard while it grew.
+- **Deleting the search's turn of 300 ms.** Verdicts by heartbeats still come up to 100 ms apart, so the wrong successor won in some seeds. It stays for those, and a bad link has the turn of 50 ms.
+- **Passing the majority's verdict on in the slow node's heartbeats,** in its place. It came about 56 ms late.
+- **Reproducing a lack of CPU with five nodes on three busy cores.** Waits reached a minute, but neither build had a takeover, since the scheduler favours the detector's sleeping thread. Only stalls of the whole process do it.
+
+A node never judges itself, so it missed a step of the patience that grows when slowness follows the role, and a test passed or failed by its seed. Its peers' verdict on it now counts as a step.
+
+## Results
+
+Here a random node was stopped about five times a second, for an exponential time of 40 ms in the mean and 400 at most. Each figure is one run of 100 s, at 1,000 operations a second, side by side on a busy machine.
+
+| | 0.4.0 | now |
+|---|---|---|
+| Takeovers, counted by group | 13 | 0 |
+| Longest wait, ms | 441 | 272 |
+
+The simulator's `nodesThatAllStallByTurnsAreSoonLeftAlone` fails without the habit alone. With nodes 40 ms apart, 100 s at 4,000 a second had no takeover.
+
+## Tests
+
+`PathScenariosTest` has each rule, with a stream of small writes. The simulator works the echoes out from its links' queues and sends no probes, which would double its events. It now also models TCP's repairs.
+
+Four scenarios had a sequencer replaced for a slow uplink that carried only large entries. Three are now in that class with small writes, and have a limit of 0.2 s where they had 6. The other asked that a link which carries much be compared with idle ones, which only a trial can do.
+Two demanded that a mended-looking link stay out for minutes, and now demand ever rarer tries. The hiccups that must change nothing are 10 ms, where they were 180.
