@@ -2,6 +2,7 @@ package io.viewq.simulator.directory;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.viewq.protocol.testing.KnownIssue;
 import io.viewq.simulator.cluster.Node;
 import io.viewq.simulator.cluster.NodeFiles;
 import io.viewq.simulator.core.Trace;
@@ -36,6 +37,8 @@ final class UnrecordedForkScenariosTest {
   @CsvSource({"false, dock", "false, east-dock", "true, dock", "true, east-dock"})
   void theOldChildNeverPassesForTheNewOne(boolean knowsOfTheCopying, String movedLater) {
     loseTheSplit(knowsOfTheCopying);
+    story.recoverGroups();
+    startLaggingNode();
     Written task = awaitTaskIn(movedLater);
 
     assertThat(operator.move(movedLater, DirectoryStory.FIRST_SITE)).isTrue();
@@ -47,6 +50,24 @@ final class UnrecordedForkScenariosTest {
     assertThat(story.isServed(task)).isTrue();
     assertThat(log).anyMatch(line -> line.contains("a split that the directory has forgotten"));
     story.finish();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false", "true"})
+  @KnownIssue("the parent has made a split that no map knows")
+  void aParentThatIsRecoveredFromThatNodeLeavesTheMovedZoneWithoutAGroup(
+      boolean knowsOfTheCopying) {
+    loseTheSplit(knowsOfTheCopying);
+    startLaggingNode();
+    story.recoverGroups();
+
+    story.owners.resume();
+    machines.runFor(30_000);
+
+    assertThat(story.owners.lastTasks())
+        .map(Written::zone)
+        .contains("dock")
+        .doesNotContain("east-dock");
   }
 
   private void loseTheSplit(boolean knowsOfTheCopying) {
@@ -80,9 +101,11 @@ final class UnrecordedForkScenariosTest {
     var _ = story.owners.suspend();
     machines.reunite();
     machines.runFor(15_000);
-    story.recoverGroups();
-    lagging.setCutFromRegistry(false);
-    lagging.start();
+  }
+
+  private void startLaggingNode() {
+    machine(6).setCutFromRegistry(false);
+    machine(6).start();
     machines.runFor(20_000);
   }
 
