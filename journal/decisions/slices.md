@@ -35,6 +35,11 @@ The simulator's links do not share an uplink, so it showed none of the last four
 
 The sender's queue made its peers find it slow. While slices arrive, up to 200 ms of lag and of the heartbeats' delay is now excused.
 
+## More than the links carry
+
+A batch gave its room in `BulkPace` back when its caller was told 504, though it was still on its way. Under three times the links' capacity, the simulator then began 56 batches in the time that carries 20, and applied 15, most having expired.
+A batch now keeps its room while its group serves and it can still be applied: 30 begun, 20 applied.
+
 ## Not done
 
 - A replica that catches up, a snapshot, and a request that a node passes to another still travel whole.

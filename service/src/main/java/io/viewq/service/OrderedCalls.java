@@ -307,7 +307,10 @@ final class OrderedCalls {
     sentMessages.forEachCall(
         call -> {
           if (hopeless.test(call)) {
-            largeCalls.end(call);
+            // While it may still be applied, a further large call would only queue behind it.
+            if (!standing.isServing() || !call.hasLiveCopy(nowMillis)) {
+              largeCalls.end(call);
+            }
             call.answerUndecided();
           }
         });

@@ -58,6 +58,10 @@ final class SentMessages {
   private long zonesTag;
   private long levelTag;
   private long resumedTag;
+  private long lostTag;
+
+  /** Those with earlier tags may have crossed a snapshot's installation. None is known yet if 0. */
+  private long firstSafeTag = 1;
 
   /** Takes what to do with a call whose message this replica will never see delivered. */
   SentMessages(StateMachine state, Group group, DiskGate disk, Clock clock, Consumer<Call> onLost) {
@@ -194,9 +198,10 @@ final class SentMessages {
     loseUpTo(tag - 1, onLost);
     endedTag = Math.max(endedTag, tag);
     Call sender = hasFlightUpTo(tag) ? inOrder.removeFirst() : inLanes.remove(tag);
-    // Only its expiry shows that one in a lane was lost, and not just overtaken.
+    firstSafeTag = firstSafeTag == 0 && tag > lostTag ? tag : firstSafeTag;
+    // Only its expiry shows that such a one in a lane was lost, and not just overtaken.
     while (!inLanes.isEmpty()
-        && inLanes.oldest().tag < tag
+        && inLanes.oldest().tag < firstSafeTag
         && !inLanes.oldest().hasLiveCopy(nowMillis)) {
       lose(inLanes.removeOldest(), onLost);
     }
@@ -252,6 +257,8 @@ final class SentMessages {
       lose(inLanes.removeOldest(), taker);
     }
     endedTag = sentTag;
+    lostTag = sentTag;
+    firstSafeTag = 0;
   }
 
   void forEachCall(Consumer<Call> action) {

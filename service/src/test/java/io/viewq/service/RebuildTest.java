@@ -12,6 +12,7 @@ import io.viewq.state.Device;
 import io.viewq.state.levels.LevelException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class RebuildTest extends GroupScenario {
@@ -88,6 +89,25 @@ class RebuildTest extends GroupScenario {
     assertThat(later.taskIds()).containsExactly("x");
     group.pass(4_000);
     assertThat(crossed.error()).isEqualTo(ErrorCode.OUTCOME_UNKNOWN);
+  }
+
+  @Test
+  void aLargeWriteThatWasLostWithTheSnapshotCanBeSentAgainOnceItHasExpired() {
+    String[] ids =
+        IntStream.range(0, 1_000).mapToObj("task-%020d"::formatted).toArray(String[]::new);
+    Request batch = manager.enqueue(ids);
+    c.rebuildFrom(a).join();
+    c.sending = false;
+    Client lost = c.send(batch);
+    c.outbox.clear();
+    c.sending = true;
+
+    group.pass(5_000);
+    assertThat(lost.error()).isEqualTo(ErrorCode.OUTCOME_UNKNOWN);
+    assertThat(c.send(robot.claim()).tasks()).isEmpty();
+    c.send(batch);
+
+    assertThat(c.send(robot.claim()).taskIds()).containsExactly(ids[0]);
   }
 
   @Test

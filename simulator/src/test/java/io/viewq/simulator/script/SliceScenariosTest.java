@@ -25,6 +25,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -81,6 +82,29 @@ final class SliceScenariosTest extends DeviceStory {
     assertThat(story.sent(packets().to(B).of(Message.Slice.class, it -> it.offset() == 0)))
         .hasSize(1);
     assertThat(causes()).isEmpty();
+  }
+
+  @Test
+  void producersThatOfferTooMuchStillGetMostOfWhatTheLinksCarry() {
+    story.limitBandwidth(500_000);
+    int seconds = 20;
+    for (int producer = 0; producer < 3 * seconds; producer++) {
+      Enqueue.Builder enqueue = Enqueue.newBuilder().setQueue(Queues.PUT);
+      for (int i = 0; i < 1_000; i++) {
+        enqueue.addTasks(Verbs.task("p" + producer + "-" + i, 480));
+      }
+      Session session = story.openSession("producer" + producer);
+      story.send(session.prepare(Write.newBuilder().setEnqueue(enqueue)), A);
+      story.runFor(ofMillis(333));
+    }
+    story.limitBandwidth(0);
+    story.runFor(ofSeconds(5));
+
+    long applied =
+        IntStream.range(0, 2 * seconds)
+            .filter(producer -> story.stateOf("p" + producer + "-0", A) == TaskState.READY)
+            .count();
+    assertThat(applied).as("of the first two thirds").isGreaterThanOrEqualTo(18);
   }
 
   @Test
