@@ -66,6 +66,11 @@ final class DialPace {
         || (millisUntilDial() == 0 && open.stream().allMatch(link -> link.openedAt() <= openedBy));
   }
 
+  /** Whether all were down, and none has served this client since. */
+  boolean awaitsFirstAnswer() {
+    return awaitsFirstAnswer;
+  }
+
   long millisUntilDial() {
     return awaitsFirstAnswer ? Math.max(0, nextDialAt - EventLoop.now()) : 0;
   }

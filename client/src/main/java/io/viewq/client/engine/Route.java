@@ -193,6 +193,11 @@ final class Route {
     return pace.allowsAnother(replicas, reachableOpenLinks().collect(Collectors.toList()));
   }
 
+  /** Whether all nodes were down, and none has served this client since. */
+  boolean awaitsReturn() {
+    return pace.awaitsFirstAnswer();
+  }
+
   /** Returns how long it is at least until {@link #mayDial}. */
   long millisUntilDial() {
     return pace.millisUntilDial();

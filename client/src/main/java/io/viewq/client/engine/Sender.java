@@ -142,7 +142,8 @@ final class Sender {
     }
     Route route = router.routeTo(exchange.request().getZone());
     Link link = isEarly ? null : chosen != null ? chosen : choose(route, exchange);
-    if (link == null || link.isOutOfReach()) {
+    // Nodes that refuse show that the network is there.
+    if (link == null ? route.millisUntilDial() == 0 : link.isOutOfReach()) {
       prober.watch(route);
     }
     if (link == null) {
@@ -247,6 +248,9 @@ final class Sender {
 
   /** Thousands of clients that all look often would take the cores that their handshakes need. */
   private long blockedPauseMillis(Copy late) {
+    if (late.route.awaitsReturn() && late.link.isConnected()) {
+      return LONGEST_BLOCKED_PAUSE_MILLIS; // That node gets seconds.
+    }
     long lateMillis = loop.polledAt() - late.sentAt - late.waitMillis();
     return Math.max(
         BLOCKED_PAUSE_MILLIS,

@@ -58,12 +58,11 @@ enum AllDown implements Script {
           stage
               .gauge("all ready after, ms")
               .count(Duration.between(started, Instant.now()).toMillis());
-          stage.fleet().awaitAnswers(System.nanoTime());
+          outage.end();
           stage
               .gauge("nodes' core-seconds until all were answered")
               .record(stage.cluster().usage().cpu().toMillis() / 1e3);
           trial.restoreAndRest();
-          outage.end();
         });
   }
 }
