@@ -232,7 +232,11 @@ final class Commands {
     return dice.chance(0.25) ? dice.spread(10, 5_000) : 0;
   }
 
+  /** Most fill logs and links, and the rest have their bundles compressed. */
   private ByteString payload() {
-    return ByteString.copyFromUtf8('"' + "x".repeat(dice.spread(1, largestPayloadBytes)) + '"');
+    int characters = dice.spread(1, largestPayloadBytes);
+    return characters % 4 == 0
+        ? ByteString.copyFromUtf8('"' + "x".repeat(characters) + '"')
+        : Noise.payload(characters, characters);
   }
 }

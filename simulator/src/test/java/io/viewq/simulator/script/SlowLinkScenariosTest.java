@@ -8,7 +8,6 @@ import static io.viewq.simulator.script.Scenario.D;
 import static io.viewq.simulator.script.Scenario.E;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.protobuf.ByteString;
 import io.viewq.group.NodeId;
 import io.viewq.group.View;
 import io.viewq.group.message.Message;
@@ -256,7 +255,7 @@ final class SlowLinkScenariosTest extends DeviceStory {
   }
 
   private static NewTask.Builder taskOf(String id, int bytes) {
-    return Verbs.task(id).setPayload(ByteString.copyFromUtf8('"' + "x".repeat(bytes) + '"'));
+    return Verbs.task(id, bytes);
   }
 
   private static boolean isLarge(Packet packet) {

@@ -17,6 +17,7 @@ import io.viewq.protocol.wire.Request;
 import io.viewq.protocol.wire.Requeue;
 import io.viewq.protocol.wire.TaskState;
 import io.viewq.protocol.wire.Write;
+import io.viewq.simulator.clients.Noise;
 import io.viewq.simulator.clients.Queues;
 import java.time.Duration;
 
@@ -29,7 +30,7 @@ final class Verbs {
   }
 
   static NewTask.Builder task(String id, int payloadBytes) {
-    return task(id).setPayload(json("x".repeat(payloadBytes)));
+    return task(id).setPayload(Noise.payload(payloadBytes, id.hashCode()));
   }
 
   static Write.Builder enqueue(String queue, NewTask.Builder task) {
