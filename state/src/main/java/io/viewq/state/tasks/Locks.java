@@ -196,8 +196,11 @@ final class Locks {
       return !indexes.isEmpty(lanes) || holders.peek(holder) != null;
     }
 
-    /**
-     * Takes the task's queue, and whether {@link #withdraw} has left its lane there without an
+    /** Spares the store the look-ups of a lock that the caller knows to have no rows. */
+void noteUnused() { indexes.noteEmpty(lanes); holders.noteAbsent(holder); }
+
+/**
+ * Takes the task's queue, and whether {@link #withdraw} has left its lane there without an
      * offer. That lane is mostly parked at once, so its next task need never be offered.
      */
     void take(Name worker, Key task, TaskQueue home, boolean lacksOffer) {
