@@ -197,10 +197,13 @@ final class Locks {
     }
 
     /** Spares the store the look-ups of a lock that the caller knows to have no rows. */
-void noteUnused() { indexes.noteEmpty(lanes); holders.noteAbsent(holder); }
+    void noteUnused() {
+      indexes.noteEmpty(lanes);
+      holders.noteAbsent(holder);
+    }
 
-/**
- * Takes the task's queue, and whether {@link #withdraw} has left its lane there without an
+    /**
+     * Takes the task's queue, and whether {@link #withdraw} has left its lane there without an
      * offer. That lane is mostly parked at once, so its next task need never be offered.
      */
     void take(Name worker, Key task, TaskQueue home, boolean lacksOffer) {

@@ -399,31 +399,35 @@ final class Runs {
   }
 
   /** Returns the first of the slots' tasks. The others of its lock leave with it. */
-private Task takeOut(TaskQueue queue, Slots slots, Predicate<Task> isLeaving) {
- Run run = slots.run();
- int wantedSlot = Long.numberOfTrailingZeros(slots.bits());
- Task wanted = giveRow(queue, run, wantedSlot);
- long tasks = wanted.lock == null ? slots.bits() : run.withLockOf(wantedSlot, rows.present(run));
- wanted.isUnlisted = Long.bitCount(tasks) == 1 && isLeaving.test(wanted);
- if (!wanted.isUnlisted) {
-  LockQueue lane = wanted.lock == null ? null : emptyLane(queue, wanted.lock, Long.bitCount(tasks));
-  for (long left = tasks; left != 0; left &= left - 1) {
-   int slot = Long.numberOfTrailingZeros(left);
-   Task task = slot == wantedSlot ? wanted : giveRow(queue, run, slot);
-   indexes.add(left == tasks ? queue.offeredIndex : queue.blockedIndex, task.claimRank(), task.key);
-   if (lane != null) { lane.add(task.offer()); }
+  private Task takeOut(TaskQueue queue, Slots slots, Predicate<Task> isLeaving) {
+    Run run = slots.run();
+    int wantedSlot = Long.numberOfTrailingZeros(slots.bits());
+    Task wanted = giveRow(queue, run, wantedSlot);
+    long tasks = wanted.lock == null ? slots.bits() : run.withLockOf(wantedSlot, rows.present(run));
+    wanted.isUnlisted = Long.bitCount(tasks) == 1 && isLeaving.test(wanted);
+    if (!wanted.isUnlisted) {
+      LockQueue lane =
+          wanted.lock == null ? null : emptyLane(queue, wanted.lock, Long.bitCount(tasks));
+      for (long left = tasks; left != 0; left &= left - 1) {
+        int slot = Long.numberOfTrailingZeros(left);
+        Task task = slot == wantedSlot ? wanted : giveRow(queue, run, slot);
+        indexes.add(
+            left == tasks ? queue.offeredIndex : queue.blockedIndex, task.claimRank(), task.key);
+        if (lane != null) {
+          lane.add(task.offer());
+        }
+      }
+    }
+    rows.remove(queue, run, tasks);
+    return wanted;
   }
- }
- rows.remove(queue, run, tasks);
- return wanted;
-}
 
-private Task giveRow(TaskQueue queue, Run run, int slot) {
- Task task = run.task(slot);
- task.join(queue);
- live.addRow(task);
- return task;
-}
+  private Task giveRow(TaskQueue queue, Run run, int slot) {
+    Task task = run.task(slot);
+    task.join(queue);
+    live.addRow(task);
+    return task;
+  }
 
   /** The lock has no rows, and saying so spares the store the look-ups. */
   private LockQueue emptyLane(TaskQueue queue, Name lock, int taskCount) {

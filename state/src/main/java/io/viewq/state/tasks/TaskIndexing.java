@@ -230,9 +230,9 @@ final class TaskIndexing {
     if (task.isUnlisted) {
       task.isUnlisted = false;
       tables.offers().uncount(queue);
-if (task.lock != null && !task.cancelRequested) {
-tables.locks().of(task).noteUnused(); // It was alone in its run, and needs its lock next.
-}
+      if (task.lock != null && !task.cancelRequested) {
+        tables.locks().of(task).noteUnused(); // It was alone in its run, and needs its lock next.
+      }
     } else if (task.lock == null) {
       tables.offers().withdraw(queue, task.claimRank());
     } else {

@@ -7,8 +7,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.viewq.protocol.wire.Enqueue;
 import io.viewq.protocol.wire.NewTask;
 import io.viewq.rows.Table;
+import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.List;
+import java.util.Queue;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -32,6 +35,24 @@ class RecentKeysTest {
 
     assertThat(creates()).isTrue();
     assertThat(board.store.gets).isZero();
+  }
+
+  @Test
+  void theFiltersGrowToReachBackAsFarAsSendersLag() {
+    Queue<byte[]> inFlight = new ArrayDeque<>();
+    for (int i = 0; i < 12_000; i++) {
+
+      inFlight.add(board.send(Enqueue.newBuilder().setQueue("pick").addTasks(task("load-" + i))));
+      if (inFlight.size() > 3_000) {
+        board.apply(inFlight.remove());
+      }
+    }
+    Tables tables = board.board.tables();
+    long ticket = tables.ledger().lastTicket() - 3_000;
+
+    assertThat(IntStream.range(0, 100))
+        .filteredOn(i -> tables.recentKeys().isNoneSince(ticket, Keys.task(board.zone, "new-" + i)))
+        .hasSizeGreaterThan(90);
   }
 
   @Test
