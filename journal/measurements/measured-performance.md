@@ -93,6 +93,7 @@ By the medians, that is 2.3 times the operations, with 38% of the CPU for each.
 devices enqueue 128 bytes, claim and complete, over a backlog of 10,000. One node answers them. A second then
 replays what the first ordered, so all its CPU time is a follower's, compactions and the collector included.
 Each is timed over the second half of the operations. `-Dlog=FILE` keeps what was ordered, so that a later build only follows it, and must reach the same digests.
+With `-Drenewals=3`, a holder extends each lease three times, and requeues one task in four. With `-Dnext=true`, each completion claims the next task.
 
 These are CPU microseconds an operation, as medians of three runs on a quiet machine with 32 AMD EPYC cores. Each has `-Drate=30000 -Dpayload=200`, and
 `-Dbacklog=2000000 -Doperations=800000` unless it says otherwise.

@@ -2,11 +2,14 @@ package io.viewq.bench.apply;
 
 import io.viewq.protocol.wire.Cancel;
 import io.viewq.protocol.wire.ClaimedTask;
+import io.viewq.protocol.wire.Claims;
 import io.viewq.protocol.wire.Complete;
 import io.viewq.protocol.wire.Enqueue;
+import io.viewq.protocol.wire.Extend;
 import io.viewq.protocol.wire.OpenSession;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
+import io.viewq.protocol.wire.Requeue;
 import io.viewq.protocol.wire.Write;
 import io.viewq.service.Caller;
 import io.viewq.state.validation.InvalidRequestException;
@@ -144,6 +147,10 @@ final class Devices {
     private final long backlog;
     private String queue;
     private Reply lastStep;
+    private int renewed;
+
+    /** What the last completion has claimed. It is worked on after the next enqueue. */
+    private Claims next = Claims.getDefaultInstance();
 
     Worker(int zone, int number) {
       super(zone, "robot-" + number);
@@ -157,7 +164,13 @@ final class Devices {
 
     @Override
     Write.Builder nextCommand() {
-      lastStep = mayFail ? lastStep : reply;
+      lastStep = mayFail || renewed > 0 ? lastStep : reply;
+      if (lastStep.hasCompleted()) {
+        next = lastStep.getCompleted().getNext();
+      } else if (lastStep.hasEnqueued() && next.getTasksCount() > 0) {
+        lastStep = Reply.newBuilder().setClaims(next).build();
+        next = Claims.getDefaultInstance();
+      }
       Write.Builder aside = workload.byId(backlog);
       mayFail = aside != null;
       Write.Builder write = Write.newBuilder();
@@ -166,11 +179,26 @@ final class Devices {
       } else if (lastStep.hasEnqueued()) {
         return write.setClaim(Workload.claim(queue, 1));
       } else if (lastStep.getClaims().getTasksCount() > 0) {
-        return write.setComplete(completionOf(lastStep.getClaims().getTasks(0)));
+        return workOn(lastStep.getClaims().getTasks(0), write);
       }
       queue = workload.anyQueue();
       return write.setEnqueue(
           Enqueue.newBuilder().setQueue(queue).addTasks(workload.task(name + "-" + seq)));
+    }
+
+    private Write.Builder workOn(ClaimedTask task, Write.Builder write) {
+      if (renewed < workload.renewals) {
+        renewed++;
+        return write.setExtend(Extend.newBuilder().setTask(task.getId()).setToken(task.getToken()));
+      }
+      renewed = 0;
+      if (workload.renewals > 0 && random.nextInt(4) == 0) {
+        return write.setRequeue(
+            Requeue.newBuilder().setTask(task.getId()).setToken(task.getToken()).setDelayMs(0));
+      }
+      Complete.Builder complete = completionOf(task);
+      return write.setComplete(
+          workload.claimsNext ? complete.setNext(Workload.claim(queue, 1)) : complete);
     }
   }
 

@@ -59,6 +59,12 @@ final class Workload {
   /** Operations for each second of group time. */
   final int rate = Integer.getInteger("rate", isWarehouse ? 30_000 : 500_000);
 
+  /** How often a holder extends each lease. With any, it also requeues one task in four. */
+  final int renewals = Integer.getInteger("renewals", 0);
+
+  /** Whether each completion claims the next task. */
+  final boolean claimsNext = Boolean.getBoolean("next");
+
   /** How many tasks the store's {@link History} has finished. With none, the store is new. */
   final long finished = Long.getLong("finished", 0);
 

@@ -108,8 +108,9 @@ final class Dependants {
 
   /** Keeps a completion's steps for its own dependants, after it has met recalled tasks. */
   void leaveNotedToJobs() {
-    noted.forEach(tables.jobs()::add);
-    noted.clear();
+    while (!noted.isEmpty()) {
+      tables.jobs().add(noted.remove());
+    }
   }
 
   /** The same, with the steps that the message has left. */
