@@ -443,6 +443,7 @@ Start with [the flush](decisions/flush-and-primary-partition.md), [operation IDs
 - [A group of one that had just moved was out of reach while the directory was down](bugs/moved-group-of-one-without-the-directory.md)
 - [A healthy cluster answered `no_quorum` during a move](bugs/no-quorum-during-a-move.md)
 - [A new site gave an idle zone's tokens out again](bugs/new-site-repeated-tokens.md)
+- [A node deleted its fork of a split's child](bugs/fork-deleted-by-a-reserved-placement.md)
 - [A node that missed a split started the child without a vote](bugs/child-started-without-its-vote.md)
 - [A node with a read-only directory followed no move after the upgrade](bugs/read-only-node-directory.md)
 - [A split kept twice the room for finishing its tasks](bugs/split-counted-finishing-room-twice.md)

@@ -59,6 +59,11 @@ record SiteChanges(ClusterConfig cluster, Editor editor) {
     Topology next = map;
     if (!site.isRemoved()) {
       requireHostOfNone(map, name);
+      if (site.standby() != null && !change.abandoned().isEmpty()) {
+        throw new ConfigException(
+            "the standby of %1$s may have the last copies of its tasks; take 'viewq backup DIR --site %1$s' if you want them, and then run 'viewq standby remove %1$s --force'"
+                .formatted(name));
+      }
       if (Placement.without(map.ring(), staying).size() < cluster.replicas()) {
         throw new ConfigException(
             "without %s, fewer than %d nodes would be left for each group's replicas; add another site first"

@@ -102,6 +102,7 @@ class SiteChangesTest {
     assertRefused(new MapChange.RemoveSite("x", List.of()), "there is no site x");
     cluster.make(new MapChange.AddStandby("b", "a", 1, 0));
     assertRefused(new MapChange.RemoveSite("a", List.of()), "keeps the standby of b");
+    assertRefused(new MapChange.RemoveSite("b", List.of(0)), "the last copies of its tasks");
 
     cluster = atLevel(3, "aaabbbccc");
     assertRefused(new MapChange.RemoveSite("a", List.of()), "one site would then hold a majority");

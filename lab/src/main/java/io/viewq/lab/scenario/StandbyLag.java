@@ -7,21 +7,22 @@ import io.viewq.cluster.topology.MapChange;
 import io.viewq.lab.cluster.TwoSites;
 import io.viewq.lab.link.Operation;
 import io.viewq.lab.measure.Figures.Waits;
+import io.viewq.lab.stage.Score;
 import io.viewq.lab.stage.Script;
 import io.viewq.lab.stage.Setup;
 import io.viewq.lab.stage.Stage;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.LinkedHashMap;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import org.HdrHistogram.Histogram;
 
 /**
- * The fleet works at a site whose standby is behind a poor uplink. Each trial measures its claims
- * without a standby, with one that is copying, current, stalled and catching up, and without again.
+ * The fleet works at a site whose standby is behind a poor uplink. Its claims are measured without
+ * a standby, during the first copy, in each trial with one that is current, stalled and catching
+ * up, and without again.
  */
 final class StandbyLag implements Script {
   static final int RATE = 5_000;
@@ -51,58 +52,71 @@ final class StandbyLag implements Script {
     Setup setup = stage.setup();
     stage.startFleet(site, setup.workload(), setup.access());
     stage.network().joinByUplink(site, addressesOf(office), ROUND_TRIP, UPLINK_MBIT, LOSS_PERCENT);
-    Round round = new Round(stage, office);
-    double before = round.claimP99(round::pass);
-    for (int trial = 0; trial < setup.trials(); trial++) {
-      stage.markTrial(System.currentTimeMillis());
-      Map<String, Double> p99s = round.withStandby();
-      double after = round.claimP99(round::pass);
-      double normal = (before + after) / 2;
-      stage.gauge("claim p99 without a standby, ms").record(normal);
-      p99s.forEach(
-          (state, p99) ->
-              stage
-                  .gauge("claim p99 while " + state + ", % of that")
-                  .medianAtMost(100 * MOST_TIMES_NORMAL)
-                  .record(100 * p99 / normal));
-      before = after;
-    }
+    new Run(stage, office).compare();
   }
 
   private static List<Address> addressesOf(List<LocalNode> nodes) {
     return nodes.stream().map(LocalNode::address).toList();
   }
 
-  private record Round(Stage stage, List<LocalNode> office) {
-    /** Adds the standby, and removes it again. Returns the claims' p99 in each of its states. */
-    Map<String, Double> withStandby() throws IOException, InterruptedException {
+  private record Measured(String state, double p99Millis) {}
+
+  private record Run(Stage stage, List<LocalNode> office) {
+    void compare() throws IOException, InterruptedException {
+      List<Double> without = new ArrayList<>();
+      List<Measured> with = new ArrayList<>();
       String site = stage.setup().workload().site();
-      Map<String, Double> p99s = new LinkedHashMap<>();
-      stage
-          .cluster()
-          .reshaper()
-          .change(
-              new MapChange.AddStandby(
-                  site, TwoSites.HEAD_OFFICE, STANDBY_MBIT, /* replicas= */ 0));
-      p99s.put("copying", claimP99(() -> timed("the first copy", this::awaitCurrent)));
-      p99s.put("current", claimP99(() -> timed("keeping up", this::watchLag)));
+      addNormals(without);
+      change(new MapChange.AddStandby(site, TwoSites.HEAD_OFFICE, STANDBY_MBIT, /* replicas= */ 0));
+      with.add(
+          new Measured("copying", claimP99(() -> timed("the first copy", this::awaitCurrent))));
+      for (int trial = 0; trial < stage.setup().trials(); trial++) {
+        stage.markTrial(System.currentTimeMillis());
+        with.addAll(trial());
+      }
+      change(new MapChange.RemoveStandby(site));
+      addNormals(without);
+      without.forEach(stage.gauge("claim p99 without a standby, ms")::record);
+      double normal = Score.Bound.MEDIAN_AT_MOST.summarize(without);
+      for (Measured it : with) {
+        stage
+            .gauge("claim p99 while " + it.state() + ", % of that median")
+            .medianAtMost(100 * MOST_TIMES_NORMAL)
+            .record(100 * it.p99Millis() / normal);
+      }
+    }
+
+    private void addNormals(List<Double> p99s) throws IOException, InterruptedException {
+      for (int i = 0; i < (stage.setup().trials() + 1) / 2; i++) {
+        p99s.add(claimP99(this::pass));
+      }
+    }
+
+    private void change(MapChange change) throws IOException, InterruptedException {
+      stage.cluster().reshaper().change(change);
+    }
+
+    private List<Measured> trial() throws IOException, InterruptedException {
+      double current = claimP99(() -> timed("keeping up", this::watchLag));
       for (LocalNode keeper : office) {
         keeper.pause();
       }
-      p99s.put("stalled", claimP99(this::pass));
+      double stalled = claimP99(this::pass);
       for (LocalNode keeper : office) {
         keeper.resume();
       }
-      p99s.put("catching up", claimP99(() -> timed("catching up", this::awaitCurrent)));
-      stage.cluster().reshaper().change(new MapChange.RemoveStandby(site));
-      return p99s;
+      double catchingUp = claimP99(() -> timed("catching up", this::awaitCurrent));
+      return List.of(
+          new Measured("current", current),
+          new Measured("stalled", stalled),
+          new Measured("catching up", catchingUp));
     }
 
-    double claimP99(Stage.Action action) throws IOException, InterruptedException {
+    private double claimP99(Stage.Action action) throws IOException, InterruptedException {
       return stage.waitsDuring(sample -> sample.verb() == Operation.Verb.CLAIM, action).p99Millis();
     }
 
-    void pass() throws InterruptedException {
+    private void pass() throws InterruptedException {
       Thread.sleep(stage.setup().duration());
     }
 

@@ -27,8 +27,12 @@ public interface RelayLinks {
     /** See {@link Link#abort}. */
     void abort();
 
-    /** Has the link send at most that fast from now on, and make the best of a lossy uplink. */
-    default void pace(long bytesPerSecond) {}
+    /**
+     * Has the link send at most that fast from now on, and make the best of a lossy uplink.
+     *
+     * @param forgetsRate whether TCP is to measure the uplink's rate anew
+     */
+    default void pace(long bytesPerSecond, boolean forgetsRate) {}
   }
 
   /** Hears what a {@link Link.Listener} hears. */

@@ -86,8 +86,8 @@ public final class SocketRelayLinks implements RelayLinks {
     }
 
     @Override
-    public void pace(long bytesPerSecond) {
-      UplinkOptions.pace(channel, bytesPerSecond);
+    public void pace(long bytesPerSecond, boolean forgetsRate) {
+      UplinkOptions.pace(channel, bytesPerSecond, forgetsRate);
     }
   }
 

@@ -22,6 +22,11 @@ final class UplinkOptions {
   private static final int TCP_CONGESTION = 13;
   private static final byte[] BBR = "bbr".getBytes(US_ASCII);
 
+  private static final byte[] RENO = "reno".getBytes(US_ASCII);
+
+  private static final ChannelOption<ByteBuffer> PASSING_CONGESTION =
+      new RawUnixChannelOption(
+          "viewq.TCP_CONGESTION_RENO", IPPROTO_TCP, TCP_CONGESTION, RENO.length);
   private static final ChannelOption<Integer> PACING_RATE =
       new IntegerUnixChannelOption("SO_MAX_PACING_RATE", SOL_SOCKET, SO_MAX_PACING_RATE);
   private static final ChannelOption<ByteBuffer> CONGESTION =
@@ -32,10 +37,15 @@ final class UplinkOptions {
   private UplinkOptions() {}
 
   /** BBR goes by the link's measured rate, where CUBIC takes each lost packet for congestion. */
-  static void pace(Channel channel, long bytesPerSecond) {
+  static void pace(Channel channel, long bytesPerSecond, boolean forgetsRate) {
     try {
       channel.config().setOption(PACING_RATE, Math.clamp(bytesPerSecond, 1, Integer.MAX_VALUE));
       channel.config().setOption(CONGESTION, ByteBuffer.wrap(BBR));
+      if (forgetsRate) {
+        // The kernel starts an algorithm anew only if it follows another. Reno is always allowed.
+        channel.config().setOption(PASSING_CONGESTION, ByteBuffer.wrap(RENO));
+        channel.config().setOption(CONGESTION, ByteBuffer.wrap(BBR));
+      }
     } catch (ChannelException e) {
       if (channel.isActive() && !HAS_WARNED.getAndSet(true)) {
         LOG.warn(

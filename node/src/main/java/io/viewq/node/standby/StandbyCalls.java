@@ -36,6 +36,12 @@ final class StandbyCalls {
 
   private static final int IDLE_MILLIS = 20_000;
 
+  /**
+   * BBR would take the rate of answers shorter than this for the uplink's, and spread each over
+   * several round trips. On a crowded uplink the answers grow, and BBR then keeps what it measures.
+   */
+  private static final int SHORT_ANSWER_MILLIS = 125;
+
   /** An answer, with its size before compression and on the link. */
   record Answered(StandbyMessage answer, int plainBytes, int linkBytes) {
     static final Answered NEVER = new Answered(new StandbyMessage.Unanswered(), 0, 0);
@@ -199,7 +205,6 @@ final class StandbyCalls {
 
   private final class Accepted implements RelayLinks.Listener {
     private final Answerer answerer;
-    private long pacedBytesPerSecond;
 
     Accepted(Answerer answerer) {
       this.answerer = answerer;
@@ -216,12 +221,12 @@ final class StandbyCalls {
     }
 
     private void send(End to, long number, long bytesPerSecond, StandbyMessage answer) {
-      if (bytesPerSecond > 0 && bytesPerSecond != pacedBytesPerSecond) {
-        pacedBytesPerSecond = bytesPerSecond;
-        to.pace(bytesPerSecond);
+      byte[] body = StandbyCodec.encode(answer);
+      if (bytesPerSecond > 0) {
+        body = Deflated.pack(body);
+        to.pace(bytesPerSecond, body.length < bytesPerSecond * SHORT_ANSWER_MILLIS / 1_000);
       }
-      byte[] plain = StandbyCodec.encode(answer);
-      to.send(head(number, bytesPerSecond), bytesPerSecond > 0 ? Deflated.pack(plain) : plain);
+      to.send(head(number, bytesPerSecond), body);
     }
 
     /** The caller's patience is shorter than the silence that would close the link. */

@@ -112,7 +112,8 @@ final class StandbyScenariosTest {
 
     Interception lost = story.intercept(packets().from(sequencer));
     story.send(story.clients().number(nextEnqueue()), sequencer);
-    story.runFor(ofMillis(600));
+    // The puller tries each follower in vain before it asks the sequencer again.
+    story.runFor(ofSeconds(20));
     assertThat(story.node(sequencer).logEnd(GROUP).orElseThrow().index()).isGreaterThan(stable);
     story.crash(sequencer);
     lost.lift();
