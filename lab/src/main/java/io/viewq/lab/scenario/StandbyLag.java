@@ -1,10 +1,10 @@
 package io.viewq.lab.scenario;
 
 import io.viewq.admin.local.LocalNode;
+import io.viewq.admin.local.TwoSites;
 import io.viewq.api.backend.StandbyHealth;
 import io.viewq.cluster.config.Address;
 import io.viewq.cluster.topology.MapChange;
-import io.viewq.lab.cluster.TwoSites;
 import io.viewq.lab.link.Operation;
 import io.viewq.lab.measure.Figures.Waits;
 import io.viewq.lab.stage.Score;

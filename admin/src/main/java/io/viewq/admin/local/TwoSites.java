@@ -1,6 +1,5 @@
-package io.viewq.lab.cluster;
+package io.viewq.admin.local;
 
-import io.viewq.admin.local.LocalCluster;
 import io.viewq.cluster.config.Address;
 import io.viewq.cluster.config.ClusterConfig;
 import io.viewq.cluster.config.FirstSites;
