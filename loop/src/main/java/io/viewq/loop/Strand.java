@@ -21,6 +21,8 @@ public final class Strand {
   volatile @Nullable Haste wanted;
   boolean isRunning;
 
+  volatile boolean isAhead;
+
   private boolean takesEvents;
 
   public Strand(Workers workers, Runnable endOfTurn) {
@@ -43,6 +45,11 @@ public final class Strand {
    */
   public void putOffOtherEvents() {
     takesEvents = false;
+  }
+
+  /** Puts its turns ahead of other strands', whatever their haste. It must not stay so for long. */
+  public void setAhead(boolean isAhead) {
+    this.isAhead = isAhead;
   }
 
   /** Has all that was added so far run. */

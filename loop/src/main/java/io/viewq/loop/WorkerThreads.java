@@ -1,5 +1,6 @@
 package io.viewq.loop;
 
+import java.util.concurrent.TimeUnit;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -15,6 +16,9 @@ import org.jspecify.annotations.Nullable;
  * turns come in bursts and are long, so they have a thread to themselves while they last.
  */
 public final class WorkerThreads implements Workers, AutoCloseable {
+  /** A strand that is ahead passes the leisurely turns too, unless they are this overdue. */
+  private static final long LEAD_NANOS = TimeUnit.SECONDS.toNanos(1);
+
   private record Turn(Strand strand, Haste haste, long dueNanos) {}
 
   /** The turns of one haste that wait, oldest first, and how many are being taken. */
@@ -65,7 +69,8 @@ public final class WorkerThreads implements Workers, AutoCloseable {
   }
 
   @Override
-  public void schedule(Strand strand, Haste haste) {
+  public void schedule(Strand strand, Haste asked) {
+    Haste haste = strand.isAhead ? Haste.URGENT : asked;
     synchronized (this) {
       long nowNanos = System.nanoTime();
       Haste earlier = strand.wanted;
@@ -91,7 +96,11 @@ public final class WorkerThreads implements Workers, AutoCloseable {
   }
 
   private void enqueue(Strand strand, Haste haste, long nowNanos) {
-    lineOf(haste).turns.add(new Turn(strand, haste, nowNanos + haste.patienceNanos));
+    if (strand.isAhead && haste == Haste.URGENT) {
+      urgent.turns.addFirst(new Turn(strand, haste, nowNanos - LEAD_NANOS));
+    } else {
+      lineOf(haste).turns.add(new Turn(strand, haste, nowNanos + haste.patienceNanos));
+    }
   }
 
   /** Ends the worker's turn, if it had one, and begins its next; null if it may sleep. */

@@ -67,6 +67,31 @@ final class WorkerThreadsTest {
   }
 
   @Test
+  void aStrandThatIsAheadEndsItsBacklogBeforeOthersGetATurn() throws InterruptedException {
+    int backlog = 1_000;
+    List<String> steps = new CopyOnWriteArrayList<>();
+    CountDownLatch done = new CountDownLatch(backlog + 1);
+    try (WorkerThreads one = new WorkerThreads("one", 1, failures::add)) {
+      Strand other = new Strand(one, () -> {});
+      other.addEvent(() -> steps.add("new work"));
+      other.addEvent(done::countDown);
+      other.askForTurn(Haste.URGENT);
+      Strand replaying = new Strand(one, () -> {});
+      replaying.setAhead(true);
+      for (int i = 0; i < backlog; i++) {
+        replaying.addEvent(() -> steps.add("replay"));
+        replaying.addEvent(done::countDown);
+      }
+      replaying.askForTurn(Haste.LEISURELY);
+
+      one.start();
+      done.await();
+    }
+
+    assertThat(steps.indexOf("new work")).isEqualTo(backlog);
+  }
+
+  @Test
   void aLongEventLetsTheFixedStepPassTheOtherEvents() {
     List<String> steps = new ArrayList<>();
     CompletableFuture<List<String>> ended = new CompletableFuture<>();

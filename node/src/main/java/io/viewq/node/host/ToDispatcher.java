@@ -61,6 +61,8 @@ final class ToDispatcher implements Application {
 
   private boolean isServing;
 
+  private volatile boolean hasServed;
+
   // The group times of the last delivery, and of the last for which a turn has been asked.
   private volatile long deliveredMillis;
   private long askedMillis;
@@ -194,13 +196,24 @@ final class ToDispatcher implements Application {
   public void statusChanged(Status status) {
     isServing = status.serving();
     standing.announce(status);
+    reviewPrecedence();
     views.statusChanged(status);
     flushes.statusChanged(status);
     post(
         to -> {
           to.statusChanged(status);
           standing.set(status);
+          hasServed |= status.serving();
+          reviewPrecedence();
         });
+  }
+
+  /**
+   * When all nodes have restarted, a group's devices wait for its sequencer's replay. That goes
+   * before the new work of groups that have less to replay, or the busiest would be the last by far.
+   */
+  private void reviewPrecedence() {
+    strand.setAhead(!hasServed && standing.isSequencer());
   }
 
   @Override
