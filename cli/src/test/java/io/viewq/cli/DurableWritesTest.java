@@ -52,7 +52,10 @@ class DurableWritesTest extends InProcessClusterScenario {
     assertSyncsItsChanges(cluster.files(), "cluster", "add", cluster.address(2), where);
   }
 
-  /** The storage has its own tests of power cuts, and a local cluster's spare files are scratch. */
+  /**
+   * The storage has its own tests of power cuts, and a local cluster's spare files are scratch. A
+   * worker that loses its lock's directory only waits longer.
+   */
   @Test
   void nothingElseRenamesAFileOrCreatesADirectory() {
     DescribedPredicate<JavaMethodCall> changesAName =
@@ -65,6 +68,8 @@ class DurableWritesTest extends InProcessClusterScenario {
     noClasses()
         .that()
         .resideOutsideOfPackages("io.viewq.storage..", "io.viewq.admin.local..")
+        .and()
+        .doNotHaveFullyQualifiedName("io.viewq.client.worker.DeviceLock")
         .should()
         .callMethodWhere(changesAName)
         .check(

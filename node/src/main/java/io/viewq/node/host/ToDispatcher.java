@@ -210,7 +210,8 @@ final class ToDispatcher implements Application {
 
   /**
    * When all nodes have restarted, a group's devices wait for its sequencer's replay. That goes
-   * before the new work of groups that have less to replay, or the busiest would be the last by far.
+   * before the new work of groups that have less to replay, or the busiest would be the last by
+   * far.
    */
   private void reviewPrecedence() {
     strand.setAhead(!hasServed && standing.isSequencer());
