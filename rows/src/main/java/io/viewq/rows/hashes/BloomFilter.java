@@ -31,15 +31,18 @@ final class BloomFilter {
     return filter;
   }
 
+  /**
+   * It tests all bits, since a branch on each would be guessed wrong, and make the misses of one
+   * look-up's filters wait for each other.
+   */
   static boolean mayHave(byte[] filter, long hash) {
     int line = lineOf(filter, hash);
+    int all = 1;
     for (int probe = 0; probe < PROBES; probe++) {
       int bit = bitOf(hash, probe);
-      if ((filter[line + (bit >>> 3)] & (1 << (bit & 7))) == 0) {
-        return false;
-      }
+      all &= filter[line + (bit >>> 3)] >> (bit & 7);
     }
-    return true;
+    return all != 0;
   }
 
   private static int lineOf(byte[] filter, long hash) {

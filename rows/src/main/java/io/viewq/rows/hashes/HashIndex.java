@@ -50,7 +50,7 @@ public final class HashIndex {
   private static final int ADDITIONS_PER_STEP = HashSegment.PART_ENTRIES / 8;
 
   /** Sorting this many takes about a millisecond. */
-  private static final int MOST_RECENT_ENTRIES = 1 << 14;
+  private static final int MOST_RECENT_ENTRIES = 1 << 16;
 
   /** Recent entries then take under a tenth as much as the cache. */
   private static final int CACHE_BYTES_PER_RECENT_ENTRY = 512;
