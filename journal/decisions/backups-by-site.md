@@ -52,3 +52,16 @@ The tests on real nodes all passed at once. The seeds, in which zones keep movin
 | A restored parent made a split again that its backup had passed | The deletion of sessions also took the row of zones, which a whole restore had always written anew |
 
 The second showed only through a wrong demand of the checker, which expected a task that no backup had. After both fixes, 800 seeds passed. They stop removed machines by hand, since the simulator has no hellos that do.
+
+## On real processes
+
+One run, on a shared machine: three secure sites of three nodes in network namespaces, with 200,000 tasks at the site that was cut off. The cluster was at level 2, and the backup was 0.4.0's.
+
+| step | took |
+|---|---|
+| `backup --site` within the cut | 14 s |
+| A full backup outside, most of it waiting for the silent site | 81 s |
+| From `replace-site` until `recover` had ended, with two refused restores, a killed one and 8 s of sleep | 30 s |
+| Until the old nodes had stopped, once the link was back | 1 s |
+
+As the command warns, the old side gave out a task meanwhile that the new one gave out too after `resume`.
