@@ -2,7 +2,6 @@ package io.viewq.api.http;
 
 import com.google.protobuf.ByteString;
 import io.viewq.protocol.Times;
-import java.io.ByteArrayOutputStream;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.BiConsumer;
@@ -10,6 +9,7 @@ import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.ObjectWriteContext;
 import tools.jackson.core.io.SerializedString;
 import tools.jackson.core.json.JsonFactory;
+import tools.jackson.core.util.ByteArrayBuilder;
 import tools.jackson.core.util.JsonRecyclerPools;
 
 /** Writes the members of a response's JSON object. */
@@ -25,7 +25,7 @@ final class JsonWriter {
   private static final SerializedString NO_TIME = new SerializedString("");
   private static final int USUAL_BYTES = 512;
 
-  private final ByteArrayOutputStream bytes = new ByteArrayOutputStream(USUAL_BYTES);
+  private final ByteArrayBuilder bytes = new ByteArrayBuilder(USUAL_BYTES);
   private final JsonGenerator out = GENERATORS.createGenerator(ObjectWriteContext.empty(), bytes);
 
   /** A page's events come in the order of time, and many share a millisecond. */
@@ -114,7 +114,7 @@ final class JsonWriter {
   /** Copies JSON text that was validated when it was stored. */
   JsonWriter verbatim(String name, ByteString json) {
     out.writeName(name).writeRawValue("").flush();
-    bytes.writeBytes(json.toByteArray());
+    bytes.write(json.toByteArray());
     return this;
   }
 
