@@ -74,6 +74,7 @@ Start with [the flush](decisions/flush-and-primary-partition.md), [operation IDs
 - [What an idle node costs](decisions/idle-cost.md)
 - [Who encodes a client's requests](decisions/client-encoding.md)
 - [Why saturation got slower than in 0.2.0](decisions/saturation.md)
+- [Writes are applied from the log's bytes](decisions/applying-from-bytes.md)
 - [Writing back in slices](decisions/write-back-in-slices.md)
 
 ### Tasks and storage
