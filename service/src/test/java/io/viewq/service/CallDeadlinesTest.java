@@ -58,6 +58,36 @@ class CallDeadlinesTest {
   }
 
   @Test
+  void theDeadlineCountsFromTheOfferAndTheDispatcherKeepsIt() throws Exception {
+    Client client = new Client();
+    Call call = offer(device.enqueue("x"), client);
+    group.b.hearing = false;
+    blockFor(2_000);
+    submit(call);
+
+    group.pass(1_850);
+    assertThat(client.isWaiting()).isTrue();
+    group.pass(50);
+    blockFor(1_000);
+
+    assertThat(client.error()).isEqualTo(OUTCOME_UNKNOWN);
+    assertThat(heldUp).isEmpty();
+  }
+
+  @Test
+  void aCallThatReachesItsDispatcherTooLateIsNotSent() throws Exception {
+    Client client = new Client();
+    Call call = offer(device.enqueue("x"), client);
+    int logSize = group.logSize();
+    blockFor(3_000);
+
+    submit(call);
+
+    assertThat(client.error()).isEqualTo(OVERLOADED);
+    assertThat(group.logSize()).isEqualTo(logSize);
+  }
+
+  @Test
   void aLongWaitHidesNoCallBehindIt() throws Exception {
     Client longer = new Client();
     Client shorter = new Client();

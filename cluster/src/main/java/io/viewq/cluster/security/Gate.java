@@ -142,7 +142,7 @@ public final class Gate {
 
   /** Returns the last token as groups know it, if it was a good one. */
   public Optional<Bearer> bearer() {
-    return Optional.ofNullable(presented).map(TokenVerifier.Verified::bearer);
+    return presented == null ? Optional.empty() : Optional.of(presented.bearer());
   }
 
   /** Refuses a blanket revocation that would void good tokens. */
