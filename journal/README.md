@@ -60,6 +60,7 @@ Start with [the flush](decisions/flush-and-primary-partition.md), [operation IDs
 - [Client connections: flow control and the way back for replies](decisions/client-connections.md)
 - [Huge pages for ZGC's heap](decisions/huge-pages.md)
 - [One heap for all groups](decisions/memory.md)
+- [One object for a request, from its port to its reply](decisions/one-call.md)
 - [Overload](decisions/overload.md)
 - [Reading ahead of the apply thread](decisions/reading-ahead.md)
 - [Reading clients in rounds](decisions/read-rounds.md)

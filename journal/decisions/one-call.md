@@ -27,14 +27,39 @@ Its price was worked out from protobuf again at every step, and its reply was bu
 
 ## Each change's gain
 
-@@GAINS
+These are CPU microseconds an operation on all five nodes' apply threads, outside the state machine, its reading of the log and its write-backs. They come from async-profiler in `./viewq bench`, on a quiet machine with 32 AMD EPYC cores and the data in memory.
+Each is one run. The warehouse had 10,000 devices and 300,000 tasks. The later build also has the one-pass check and the new state machine.
+
+| | before | after | the aim |
+|---|---|---|---|
+| Saturation, 64 groups | 11.1 | 4.0 | 2.3 |
+| One zone | 7.6 | 2.8 | |
+| Warehouse at 30,000 a second | 40.1 | 25.5 | 19 |
+
+The changes were not timed alone. Their gains at saturation are read from those two profiles, as the methods that each replaced.
+
+| change | before | after |
+|---|---|---|
+| The result crosses to the client's thread as bytes, and is not measured here | 1.49 | under 0.05 |
+| No wrappers and no timer on the way back | 0.71 | under 0.05 |
+| No queued task and no wrapper on the way in | 0.86 | 0.22 |
+| Priced once | 0.80 | 0.11 |
+| Flights in the call, and one table look-up for a session's only write | 1.06 | 0.11 |
+| The log's message is drafted on the client's thread | 0.90 | 0.25 |
+| A former fingerprint is looked for only if the JSON repeats a name | 0.45 | 0 |
+
+Part of the last gain only moved, since that look-up had warmed the session for applying.
+A tick now looks through the waiting places only if a call is nearly due (`DueCalls`). On a busy machine at 30,000 a second, that took ticks from 1.7 µs to about 0.6.
 
 ## What did not work
 
 - **Prefetching.** Most of what is left is the first touch of a call that another core has written. So I read a few fields of every call in a tight loop, on arrival and before an entry's landing, for the misses to overlap.
   On one zone, the five places that had stalled took 0.57 µs before, and 0.77 with the loops, on a busy machine. The arrivals are a linked list, which is walked one miss at a time in any case. It was never committed.
-- **A wrong guess: that the wrappers and the timer were most of it.** They were about a fifth. The rest is a flat tail of sixty small steps, each with its own cold lines.
+- **A wrong guess: that the wrappers and the timer were most of it.** They were a seventh.
+- **Measuring on a shared machine.** At a load of 60 to 100, the first step seemed to gain a fifth, and sleeping and waking seemed to cost 2 µs at 30,000 a second. With idle cores to wake, they cost 10.
 
 ## What is left
 
-Admitting and answering could run beside applying, which should give one zone up to half as much again. But waiting claims, the disk gate and the check of new ids all read the state, so that needs a second copy of what they read.
+Both aims were missed. At saturation no method has more than 0.3 µs, and the largest are first touches of what another core wrote. At 30,000 a second, 10 of the 25 µs are the kernel's sleeping and waking, which did not change.
+
+One zone went from 142,000 to 200,000 operations a second. Its five replicas are about equally busy, and seven eighths of that is the state machine. So running admission beside applying would gain little, and I did not build it.
