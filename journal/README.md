@@ -58,6 +58,7 @@ Start with [the flush](decisions/flush-and-primary-partition.md), [operation IDs
 - [Bulk load](decisions/bulk-load.md)
 - [Carrying busy rows across checkpoints](decisions/carried-rows.md)
 - [Client connections: flow control and the way back for replies](decisions/client-connections.md)
+- [Fewer bytes for the disk](decisions/fewer-bytes.md)
 - [Huge pages for ZGC's heap](decisions/huge-pages.md)
 - [One heap for all groups](decisions/memory.md)
 - [One object for a request, from its port to its reply](decisions/one-call.md)

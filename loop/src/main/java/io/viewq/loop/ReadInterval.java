@@ -7,8 +7,8 @@ import java.time.InstantSource;
 import java.util.function.LongSupplier;
 
 /**
- * How often a node reads its clients' sockets: at once while requests are few, and every
- * millisecond or two when they are many. What is read together stays together through every thread,
+ * How often a node reads its clients' sockets: at once while requests are few or very many, and
+ * every millisecond or two in between. What is read together stays together through every thread,
  * link and sync, so a request waits once and all of its steps are batched.
  *
  * <p>Reads fall on multiples of the interval by the wall clock, so that a node's loops read
@@ -22,6 +22,9 @@ public final class ReadInterval {
   static final int BUSY_REQUESTS = 1_500;
 
   static final int VERY_BUSY_REQUESTS = 3_000;
+
+  /** With so many, each pass finds a large batch without waiting for one. */
+  static final int SATURATED_REQUESTS = 30_000;
 
   private static final long BUSY_NANOS = MICROSECONDS.toNanos(1_000);
 
@@ -63,9 +66,15 @@ public final class ReadInterval {
     }
     long count = requests.getAsLong();
     long perSecond = (count - before.requests) * 1_000 / millis;
-    long busyNanos = perSecond >= VERY_BUSY_REQUESTS ? VERY_BUSY_NANOS : BUSY_NANOS;
-    Sample next = new Sample(nowMillis, count, perSecond >= BUSY_REQUESTS ? busyNanos : 0);
+    Sample next = new Sample(nowMillis, count, intervalNanosAt(perSecond));
     last = next;
     return next;
+  }
+
+  private static long intervalNanosAt(long requestsPerSecond) {
+    if (requestsPerSecond < BUSY_REQUESTS || requestsPerSecond >= SATURATED_REQUESTS) {
+      return 0;
+    }
+    return requestsPerSecond >= VERY_BUSY_REQUESTS ? VERY_BUSY_NANOS : BUSY_NANOS;
   }
 }

@@ -16,17 +16,18 @@ final class ReadIntervalTest {
     assertThat(after(1, ReadInterval.BUSY_REQUESTS - 1)).isZero();
     assertThat(after(1, ReadInterval.BUSY_REQUESTS)).isEqualTo(700_000);
     assertThat(after(1, ReadInterval.VERY_BUSY_REQUESTS - 1)).isEqualTo(700_000);
-    assertThat(after(1, 1_000_000)).isEqualTo(1_500_000);
+    assertThat(after(1, ReadInterval.SATURATED_REQUESTS - 1)).isEqualTo(1_500_000);
+    assertThat(after(1, ReadInterval.SATURATED_REQUESTS)).isZero();
     assertThat(after(1, 10)).isZero();
   }
 
   @Test
   void aClockThatIsSetBackDoesNotFreezeIt() {
     assertThat(after(1, 0)).isZero();
-    assertThat(after(1, 1_000_000)).isPositive();
+    assertThat(after(1, 10_000)).isPositive();
 
     assertThat(after(-3_600, 0)).isZero();
-    assertThat(after(1, 1_000_000)).isPositive();
+    assertThat(after(1, 10_000)).isPositive();
   }
 
   private long after(int seconds, int moreRequests) {

@@ -30,8 +30,11 @@ final class ResultLog {
   /** Long enough for range deletions to be rare, and short beside the usual retry window. */
   private static final long SLICE_MILLIS = 30_000;
 
-  /** Enough to be worth a write, and so little that blocks leave the heap while they are young. */
-  private static final long SPILL_BYTES = 256 << 10;
+  /**
+   * Enough to be worth a write, and so little that blocks leave the heap while they are young. The
+   * store's copy also stays below the size that {@code malloc} maps anew.
+   */
+  private static final long SPILL_BYTES = 192 << 10;
 
   private static final long DIGEST_MULTIPLIER = 0x9E3779B97F4A7C15L;
   private static final Key TAIL = Key.tagged(KeyTags.RESULT_TAIL).build();

@@ -30,6 +30,13 @@ final class RocksTuning implements AutoCloseable {
   private static final int BLOOM_BITS_PER_KEY = 10;
   private static final double MEMTABLE_BLOOM_RATIO = 0.02;
   private static final double INDEX_SHARE_OF_CACHE = 0.5;
+
+  /**
+   * Below the size from which the launcher has {@code malloc} map each block anew. Faulting those
+   * pages in was half of the cost of a write to the store.
+   */
+  private static final long MEMTABLE_BLOCK_BYTES = 128 << 10;
+
   private static final int MAX_OPEN_FILES = 4096;
   private static final int MIN_RESULT_BLOB_BYTES = 512;
 
@@ -282,6 +289,7 @@ final class RocksTuning implements AutoCloseable {
         .setTableFormatConfig(blocks)
         .setCompressionType(CompressionType.LZ4_COMPRESSION)
         .setWriteBufferSize(Math.min(memoryBytes / 2 / FLUSHES, FILES_PER_MEMTABLE * fileBytes))
+        .setArenaBlockSize(MEMTABLE_BLOCK_BYTES)
         .setTargetFileSizeBase(fileBytes)
         .setMaxBytesForLevelBase(FILES_IN_FIRST_LEVEL * fileBytes)
         .setMaxCompactionBytes(compactionBytes)
