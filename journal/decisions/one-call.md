@@ -49,7 +49,7 @@ The changes were not timed alone. Their gains at saturation are read from those 
 | A former fingerprint is looked for only if the JSON repeats a name | 0.45 | 0 |
 
 Part of the last gain only moved, since that look-up had warmed the session for applying.
-A tick now looks through the waiting places only if a call is nearly due (`DueCalls`). On a busy machine at 30,000 a second, that took ticks from 1.7 µs to about 0.6.
+A tick now looks through the waiting places only if a call is nearly due (`DueCalls`). On a busy machine at 30,000 a second, ticks took 1.7 µs before and 0.5 after, in two runs whose load differed.
 
 ## What did not work
 
@@ -62,4 +62,4 @@ A tick now looks through the waiting places only if a call is nearly due (`DueCa
 
 Both aims were missed. At saturation no method has more than 0.3 µs, and the largest are first touches of what another core wrote. At 30,000 a second, 10 of the 25 µs are the kernel's sleeping and waking, which did not change.
 
-One zone went from 142,000 to 200,000 operations a second. Its five replicas are about equally busy, and seven eighths of that is the state machine. So running admission beside applying would gain little, and I did not build it.
+One zone went from 142,000 to 200,000 operations a second. Seven eighths of its apply threads' time is now the state machine, and on a shared machine its five replicas were equally busy. So running admission beside applying would gain little, and I did not build it.
