@@ -57,6 +57,7 @@ Start with [the flush](decisions/flush-and-primary-partition.md), [operation IDs
 - [A heap that follows the live data](decisions/heap-follows-live-data.md)
 - [Bulk load](decisions/bulk-load.md)
 - [Carrying busy rows across checkpoints](decisions/carried-rows.md)
+- [Checking a write from its frame](decisions/checking-frames.md)
 - [Client connections: flow control and the way back for replies](decisions/client-connections.md)
 - [Fewer bytes for the disk](decisions/fewer-bytes.md)
 - [Huge pages for ZGC's heap](decisions/huge-pages.md)

@@ -41,7 +41,9 @@ launch() {
       tuning=("${node_tuning[@]}")
       use_node_cache "$home" "$lib" || return
       ;;
-    bench | demo | faults) tuning=("${lasting[@]}" -XX:MaxGCPauseMillis=15) ;;
+    # Huge pages save a saturating driver a fifth of its time, which it would take from the nodes.
+    bench) tuning=("${lasting[@]}" -XX:MaxGCPauseMillis=15 -XX:+UseTransparentHugePages) ;;
+    demo | faults) tuning=("${lasting[@]}" -XX:MaxGCPauseMillis=15) ;;
     # A driver's pauses would count as its devices' waits.
     drive) tuning=("${lasting[@]}" "${steady[@]}" -XX:+UseZGC -XX:ErgoHeapSizeLimit=3g -XX:+PerfDisableSharedMem) ;;
     # Unlike -Xmx, this limit yields to a larger -Xms in the environment.

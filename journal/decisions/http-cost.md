@@ -37,3 +37,12 @@ every 8 s, for half a second and without stopping.
 | Sweep only connections that have a deadline, not all 4,000 of a loop every 2 s | Done |
 | One buffer for a response, and one digest for a thread | Done; under 5% by the profile |
 | A parser and a JSON writer of our own | Not built. With no cost at all they would save 0.17 cores of the 1.0 that is missing, and HTTP's framing is where parsers have their holes |
+
+## JSON straight into a frame
+
+Once writes were [checked from their frames](checking-frames.md), HTTP built protobuf's objects only to encode them again, which took 5% of the client threads on the warehouse load.
+Now `Commands` writes each member into the frame as it reads it. The check takes fields in any order, so the JSON's order does not matter.
+Reading the body, encoding and checking fell from 16% of those threads to 11%, in one profile each of a node with TLS.
+
+Still flat are `send` with 27%, TLS 11%, Netty's decoder 9%, the response 7%, and the token's hash 3%.
+A response's JSON is made from the reply's objects, which are parsed from the stored result for 3.5%. Writing it straight from those bytes would describe a claimed task a second time, so it was not built.
