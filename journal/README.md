@@ -30,6 +30,7 @@ Start with [the flush](decisions/flush-and-primary-partition.md), [operation IDs
 
 - [A claim that may wait owes a receipt](decisions/long-polls-owe-an-answer.md)
 - [A node's return, and its first flush](decisions/quiet-return.md)
+- [A quick start when all nodes restart](decisions/quick-start.md)
 - [Cheap dials, and a standby for every client](decisions/standbys.md)
 - [Finding a network that is back](decisions/lost-network.md)
 - [How soon an HTTP client should give up on a node](decisions/http-retries.md)

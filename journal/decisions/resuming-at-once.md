@@ -30,7 +30,8 @@ So a crashed program needs no setting, and a rebooted device needs one.
 - **A count is noted only after a renewal that was sent later than it was read.** A read of what the worker holds can already include a rival's opening. Noting that number would let the next process pass the rival.
 - **A note is a digest** of the boot, the place, the names and the claim. A torn write then matches nothing, and an old note is still true, so the file needs no care. It is synced only if there is a `serial`, and off the worker's thread.
 - **The serial counts only after a reboot.** Within one boot, two containers with copies of the file have the same serial and different locks.
-- **Python uses `flock`,** which a child of `fork` inherits, as it may inherit the job. Java has only POSIX locks, which the two do not see of each other, so their files have different names. A process loses a POSIX lock when it closes any descriptor of the file, so Java never opens one twice.
+- **Python uses `flock`,** which a child of `fork` inherits, as it may inherit the job. Java has only POSIX locks, which the two do not see of each other, so their files have different names.
+- **A POSIX lock is no proof by itself.** A process loses it when it closes any descriptor of the file. I took care only of the worker's own. A model that tested it had the application copy its state directory, paused it, and saw two processes move for one task. Java's notes now name their process, which must be seen to have ended (`Processes`). That cannot be seen from another PID namespace, so a Java worker in a new container waits.
 - **A successor keeps trying the lock,** so it also goes on when a living predecessor has failed at its next renewal and ended.
 
 A process that dies between a claim and its note, or whose waiting claim is answered after a power cut, leaves no proof, and the task waits as before.

@@ -36,18 +36,19 @@ import org.jspecify.annotations.Nullable;
  * that also covers the kernel's boot and the file's inode, so a copy of the file proves nothing,
  * and neither does a torn one.
  *
+ * <p>Java's locks end when any code in the process closes the file, as after copying it. So the
+ * notes also name their process, which must have ended too.
+ *
  * <p>It is for one thread, touches no file before the worker has a task, and fails only by giving
  * no proof.
  */
 final class DeviceLock {
-  static final Path BOOT_ID = Paths.get("/proc/sys/kernel/random/boot_id");
-
   // A process loses its lock when it closes any descriptor of the file. So it opens none of a file
   // that it has locked, and never closes one that it has opened all the same, as by another path.
   private static final Set<Path> OPEN = ConcurrentHashMap.newKeySet();
   private static final Set<RandomAccessFile> NEVER_CLOSED = ConcurrentHashMap.newKeySet();
 
-  private final Path bootId;
+  private final Processes processes;
   private final String serial;
   private final String names;
   private final Executor background;
@@ -59,16 +60,18 @@ final class DeviceLock {
   private @Nullable RandomAccessFile locked;
   private String boot = "";
   private String inode = "";
+  private String process = "";
   private String earlierBoot = "";
+  private String earlierProcess = "";
   private Set<String> earlierNotes = Collections.emptySet();
 
   DeviceLock(
       @Nullable Path directory,
-      Path bootId,
+      Processes processes,
       String serial,
       List<String> names,
       Executor background) {
-    this.bootId = bootId;
+    this.processes = processes;
     this.serial = serial;
     this.names = digest(names.toArray());
     this.background = background;
@@ -97,9 +100,13 @@ final class DeviceLock {
     if (!task.hasEnqueuedAtMs() || acquire() == null) {
       return false;
     }
-    // On the same hardware, nothing outlives a boot. Within one, only the lock tells.
-    String place = earlierBoot.equals(boot) ? inode : serial;
-    return earlierNotes.contains(note(earlierBoot, place, task, task.getResumed() - 1));
+    int resumed = task.getResumed() - 1;
+    if (!earlierBoot.equals(boot)) {
+      // On the same hardware, nothing outlives a boot.
+      return earlierNotes.contains(note(earlierBoot, serial, task, resumed));
+    }
+    return earlierNotes.contains(note(boot, inode + earlierProcess, task, resumed))
+        && (earlierProcess.equals(process) || processes.hasEnded(earlierProcess));
   }
 
   /** Returns false if it should be tried again, since another process has the lock. */
@@ -111,9 +118,9 @@ final class DeviceLock {
     if (file == null) {
       return dated.isEmpty() || path == null;
     }
-    StringBuilder text = new StringBuilder(boot);
+    StringBuilder text = new StringBuilder(boot).append('\n').append(process);
     for (ClaimedTask task : dated) {
-      text.append('\n').append(note(boot, inode, task, task.getResumed()));
+      text.append('\n').append(note(boot, inode + process, task, task.getResumed()));
       if (!serial.isEmpty()) {
         text.append('\n').append(note(boot, serial, task, task.getResumed()));
       }
@@ -170,7 +177,8 @@ final class DeviceLock {
 
   /** Returns null if another process has the lock. */
   private @Nullable RandomAccessFile lock(Path wanted) throws IOException {
-    boot = new String(Files.readAllBytes(bootId), ISO_8859_1).trim();
+    boot = processes.boot();
+    process = processes.self();
     Files.createDirectories(Objects.requireNonNull(wanted.getParent()));
     wanted.toFile().createNewFile();
     inode = inodeOf(wanted);
@@ -182,6 +190,7 @@ final class DeviceLock {
         file.readFully(text);
         List<String> lines = Arrays.asList(new String(text, ISO_8859_1).split("\n", -1));
         earlierBoot = lines.get(0);
+        earlierProcess = lines.size() > 1 ? lines.get(1) : "";
         earlierNotes = new HashSet<>(lines);
         staysOpen = true;
       }

@@ -115,7 +115,7 @@ final class WorkerLoop {
     this.opening = plan.zone.openSession(plan.name);
     List<String> names = Arrays.asList(plan.zone.name(), plan.name);
     this.deviceLock =
-        new DeviceLock(plan.lockDirectory, DeviceLock.BOOT_ID, plan.serial, names, threads);
+        new DeviceLock(plan.lockDirectory, Processes.OF_THIS_SYSTEM, plan.serial, names, threads);
   }
 
   void stop(long graceMillis) {

@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -38,6 +39,28 @@ class DeviceLockTest {
         .noneMatch(other -> second.provesAloneWith(other.build()));
     second.release(/* keepsNotes= */ false);
     assertThat(scratch.resolve("disk")).isEmptyDirectory();
+  }
+
+  @BeforeEach
+  void beProcess7() throws IOException {
+    become(7, "pid:[1]");
+  }
+
+  @Test
+  void aFreeLockIsNoProofUntilItsProcessIsSeenToHaveEnded() throws IOException {
+    leaveNote("");
+    become(8, "pid:[1]");
+    assertThat(proves("disk", "boot 1", "")).isFalse();
+
+    write("7/stat", stat(7, "Z", 100));
+    assertThat(proves("disk", "boot 1", "")).isTrue();
+    write("7/stat", stat(7, "S", 200));
+    assertThat(proves("disk", "boot 1", "")).as("another has its id").isTrue();
+    Files.delete(scratch.resolve("proc/7/stat"));
+    assertThat(proves("disk", "boot 1", "")).isTrue();
+
+    become(8, "pid:[2]");
+    assertThat(proves("disk", "boot 1", "")).as("in another container").isFalse();
   }
 
   @Test
@@ -85,8 +108,30 @@ class DeviceLockTest {
   }
 
   private DeviceLock start(String directory, String boot, String serial) throws IOException {
-    Path bootId = Files.writeString(scratch.resolve("boot_id"), boot);
+    write("sys/kernel/random/boot_id", boot);
     return new DeviceLock(
-        scratch.resolve(directory), bootId, serial, List.of("dock", "robot"), Runnable::run);
+        scratch.resolve(directory),
+        new Processes(scratch.resolve("proc")),
+        serial,
+        List.of("dock", "robot"),
+        Runnable::run);
+  }
+
+  private void become(int id, String namespace) throws IOException {
+    write("self/stat", stat(id, "S", 100));
+    write(id + "/stat", stat(id, "S", 100));
+    Path link = Files.createDirectories(scratch.resolve("proc/self/ns")).resolve("pid");
+    Files.deleteIfExists(link);
+    Files.createSymbolicLink(link, Path.of(namespace));
+  }
+
+  private static String stat(int id, String state, int startTime) {
+    return id + " (a) b) " + state + " 0".repeat(18) + " " + startTime + " 0\n";
+  }
+
+  private void write(String file, String text) throws IOException {
+    Path path = scratch.resolve("proc").resolve(file);
+    Files.createDirectories(path.resolveSibling(""));
+    Files.writeString(path, text);
   }
 }
