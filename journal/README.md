@@ -9,6 +9,10 @@ Start with [the flush](decisions/flush-and-primary-partition.md), [operation IDs
 
 ## Design decisions
 
+### Backups, founding and recovery
+
+- [A standby's copies](decisions/standby-copies.md)
+
 ### Exactly once
 
 - [A late copy of a request undid what its client had done since](decisions/late-copies.md)
@@ -179,6 +183,7 @@ Start with [the flush](decisions/flush-and-primary-partition.md), [operation IDs
 ## Measurements
 
 - [A deep backlog, measured](measurements/deep-backlog.md)
+- [A standby behind a poor uplink](measurements/measured-standby.md)
 - [Failovers, stampedes and overload, as measured before 0.2.0](measurements/measured-failover.md)
 - [Five real machines, with a deep backlog](measurements/five-machines.md)
 - [Large clusters, as measured before 0.2.0](measurements/measured-scale.md)

@@ -68,19 +68,18 @@ final class StandbyLag implements Script {
       String site = stage.setup().workload().site();
       addNormals(without);
       change(new MapChange.AddStandby(site, TwoSites.HEAD_OFFICE, STANDBY_MBIT, /* replicas= */ 0));
-      with.add(
-          new Measured("copying", claimP99(() -> timed("the first copy", this::awaitCurrent))));
+      with.add(measure("while copying", () -> timed("the first copy", this::awaitCurrent)));
       for (int trial = 0; trial < stage.setup().trials(); trial++) {
         stage.markTrial(System.currentTimeMillis());
         with.addAll(trial());
       }
       change(new MapChange.RemoveStandby(site));
       addNormals(without);
-      without.forEach(stage.gauge("claim p99 without a standby, ms")::record);
+
       double normal = Score.Bound.MEDIAN_AT_MOST.summarize(without);
       for (Measured it : with) {
         stage
-            .gauge("claim p99 while " + it.state() + ", % of that median")
+            .gauge("claim p99 " + it.state() + ", % of the median without")
             .medianAtMost(100 * MOST_TIMES_NORMAL)
             .record(100 * it.p99Millis() / normal);
       }
@@ -88,7 +87,7 @@ final class StandbyLag implements Script {
 
     private void addNormals(List<Double> p99s) throws IOException, InterruptedException {
       for (int i = 0; i < (stage.setup().trials() + 1) / 2; i++) {
-        p99s.add(claimP99(this::pass));
+        p99s.add(measure("without a standby", this::pass).p99Millis());
       }
     }
 
@@ -97,23 +96,25 @@ final class StandbyLag implements Script {
     }
 
     private List<Measured> trial() throws IOException, InterruptedException {
-      double current = claimP99(() -> timed("keeping up", this::watchLag));
+      Measured current = measure("while current", () -> timed("keeping up", this::watchLag));
       for (LocalNode keeper : office) {
         keeper.pause();
       }
-      double stalled = claimP99(this::pass);
+      Measured stalled = measure("while stalled", this::pass);
       for (LocalNode keeper : office) {
         keeper.resume();
       }
-      double catchingUp = claimP99(() -> timed("catching up", this::awaitCurrent));
-      return List.of(
-          new Measured("current", current),
-          new Measured("stalled", stalled),
-          new Measured("catching up", catchingUp));
+      Measured catchingUp =
+          measure("while catching up", () -> timed("catching up", this::awaitCurrent));
+      return List.of(current, stalled, catchingUp);
     }
 
-    private double claimP99(Stage.Action action) throws IOException, InterruptedException {
-      return stage.waitsDuring(sample -> sample.verb() == Operation.Verb.CLAIM, action).p99Millis();
+    private Measured measure(String state, Stage.Action action)
+        throws IOException, InterruptedException {
+      double p99Millis =
+          stage.waitsDuring(sample -> sample.verb() == Operation.Verb.CLAIM, action).p99Millis();
+      stage.gauge("claim p99 " + state + ", ms").record(p99Millis);
+      return new Measured(state, p99Millis);
     }
 
     private void pass() throws InterruptedException {
