@@ -21,6 +21,9 @@ public final class RowCache {
   /** Sorting and inserting more at once would outgrow the processor's cache. */
   private static final long MAX_PACKED_BYTES = 8 << 20;
 
+  /** A row that is put away is bytes already, so drafting it takes as long as a small row. */
+  private static final int DRAFTED_BYTES_OF_COLD = 512;
+
   final Store store;
 
   /** Rows that equal the store's, in the order in which {@link #trim} considers them. */
@@ -47,6 +50,9 @@ public final class RowCache {
   byte[] soughtKey = new byte[64];
 
   long packedBytes;
+
+  /** What has been {@linkplain Rows#createAway created away} since the last write-back. */
+  long awayBytes;
 
   private final List<Rows<?>> kinds = new ArrayList<>();
   private long capacityBytes;
@@ -106,9 +112,12 @@ public final class RowCache {
     isCarrying = false;
   }
 
-  /** Does so if that write-back is needed to make room. */
+  /**
+   * Does so if that write-back is needed to make room, unless writing the blocks of events and the
+   * like makes enough. Those fill a saturated group's cache every second.
+   */
   public void stopCarryingIfFull() {
-    isCarrying &= !needsWriteBackSoon();
+    isCarrying &= !needsWriteBackSoon() || 2 * awayBytes > unwrittenBytes();
   }
 
   public boolean isCarrying() {
@@ -125,11 +134,12 @@ public final class RowCache {
   }
 
   private long draft(SlotRing ring, long budgetBytes) {
-    long endBytes = ring.bytes - budgetBytes;
-    for (Slot slot; ring.bytes > endBytes && (slot = ring.oldest()) != null; ) {
+    long leftBytes = budgetBytes;
+    for (Slot slot; leftBytes > 0 && (slot = ring.oldest()) != null; ) {
+      leftBytes -= slot.isCold ? Math.min(slot.weight, DRAFTED_BYTES_OF_COLD) : slot.weight;
       slot.moveTo(kindOf(slot).draft(slot, isCarrying) ? carried : drafted);
     }
-    return ring.bytes - endBytes;
+    return leftBytes;
   }
 
   /** Returns by how much the rows that {@link #spill} would take exceed the budget. */
@@ -207,6 +217,7 @@ public final class RowCache {
     written = drafted;
     drafted = empty;
     packedBytes = 0;
+    awayBytes = 0;
   }
 
   private void writeAll(SlotRing ring, Changes changes) {

@@ -199,7 +199,9 @@ public final class Rows<V> {
 
   /** Like {@link #putAway}, for a row that the caller knows not to exist. */
   public void createAway(Key key, V row) {
-    set(key, row, false, cache.dirty).isCold = true;
+    Slot slot = set(key, row, false, cache.dirty);
+    slot.isCold = true;
+    cache.awayBytes += slot.weight;
   }
 
   /**

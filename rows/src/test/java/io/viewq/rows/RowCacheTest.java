@@ -111,6 +111,27 @@ class RowCacheTest {
   }
 
   @Test
+  void aFullCacheCarriesRowsOnlyIfWritingThoseThatArePutAwayMakesRoom() {
+    rows.create(key(0), "busy");
+    Rows<String> blocks = cache.rows(Table.ARCHIVE, codec);
+    blocks.createAway(key(1), "block");
+    blocks.createAway(key(2), "block");
+    cache.beginCarrying();
+    cache.stopCarryingIfFull();
+    assertThat(cache.needsWriteBack()).isTrue();
+    writeBack();
+    assertThat(cache.needsWriteBackSoon()).isFalse();
+    assertThat(store.contents(Table.ARCHIVE)).hasSize(2);
+    assertThat(store.contents(Table.ROWS)).isEmpty();
+
+    rows.create(key(3), "busy");
+    rows.create(key(4), "busy");
+    cache.beginCarrying();
+    cache.stopCarryingIfFull();
+    assertThat(cache.isCarrying()).isFalse();
+  }
+
+  @Test
   void aRowThatIsPutAwayLeavesOnceWrittenUnlessItIsPutAgain() {
     rows.putAway(key(1), "a");
     rows.putAway(key(2), "a");
