@@ -6,6 +6,7 @@ import static io.viewq.cli.InProcessCluster.succeed;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.viewq.admin.ExitCode;
+import io.viewq.admin.backup.Backup;
 import io.viewq.cli.CommandTest.Outcome;
 import io.viewq.cluster.topology.Standbys;
 import java.nio.file.Files;
@@ -100,6 +101,10 @@ class StandbyTest extends InProcessClusterScenario {
     assertThat(old.exitCode()).isEqualTo(ExitCode.UNAVAILABLE.number());
     assertThat(old.err()).contains("the backup is written, but has wh01 as of");
     assertThat(succeed(cluster.viewq("backup --check " + backup)).out()).contains("BUT wh01 as of");
+    // A restore must rank it below a backup that the site has taken of itself since the cut.
+    Backup written = Backup.open(backup);
+    assertThat(written.dateOf(cluster.mapAt(1).zones().groupOf("wh01-b")))
+        .isBefore(written.manifest().takenAt().minusSeconds(2));
 
     succeed(cluster.viewq("cluster replace-site wh01 --yes " + cluster.address(4)));
     cluster.install(4, cluster.files());

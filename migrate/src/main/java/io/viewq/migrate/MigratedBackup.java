@@ -39,8 +39,8 @@ public record MigratedBackup(BackupSource original, long keepFinishedMillis, Pat
           "-Dviewq.log=error");
 
   @Override
-  public Instant takenAt() {
-    return original.takenAt();
+  public Instant dateOf(int group) {
+    return original.dateOf(group);
   }
 
   @Override

@@ -148,7 +148,10 @@ public record Backup(Path directory, Sums sums, Manifest manifest, Duration keep
       throw new IOException(
           "the backup in %s lacks the site %s, to which its groups had given zones. Unless the site was still being added at %s, its tasks are missing. Use another backup, or give '--without-sites %s' to do without them"
               .formatted(
-                  directory, String.join(" and ", missing), takenAt(), String.join(",", missing)));
+                  directory,
+                  String.join(" and ", missing),
+                  manifest.takenAt(),
+                  String.join(",", missing)));
     }
     // Events may outlast their time by a moment, so only whole hours count.
     Duration kept = Duration.ofMillis(keptMillis.get()).truncatedTo(ChronoUnit.HOURS);
@@ -167,8 +170,8 @@ public record Backup(Path directory, Sums sums, Manifest manifest, Duration keep
   }
 
   @Override
-  public Instant takenAt() {
-    return manifest.takenAt();
+  public Instant dateOf(int group) {
+    return manifest.olderGroups().getOrDefault(frozen(group).group(), manifest.takenAt());
   }
 
   @Override

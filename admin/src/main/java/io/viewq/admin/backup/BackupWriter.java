@@ -106,7 +106,15 @@ public record BackupWriter(
       dates.keySet().removeIf(name -> !isWanted(name));
       Manifest manifest =
           Manifest.of(
-              unsplit, began, contents, sitesWithoutGroups, keepEventsMillis, site, gaps, dates);
+              unsplit,
+              began,
+              contents,
+              sitesWithoutGroups,
+              keepEventsMillis,
+              site,
+              gaps,
+              dates,
+              copies.datesOfGroups(began));
       draft.publish(manifest);
       new BackupNotice(sources, credentials).send(manifest, siteOfGroup);
       return Optional.empty();

@@ -48,6 +48,7 @@ import tools.jackson.databind.JsonNode;
  * @param missing all that it lacks, whether that was asked for or not
  * @param olderSites in place of {@code takenAt}, the date of each site that has come from a standby
  *     that was behind. A dash stands for the shared groups
+ * @param olderGroups the same for each such group, of which a site has the oldest
  */
 public record Manifest(
     int version,
@@ -69,7 +70,9 @@ public record Manifest(
     @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
         List<Gap> missing,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
-        Map<String, Instant> olderSites) {
+        Map<String, Instant> olderSites,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        Map<Integer, Instant> olderGroups) {
   static final String FILE = "manifest.json";
 
   /** Earlier releases can read it. */
@@ -93,7 +96,8 @@ public record Manifest(
       long keepEventsMs,
       String site,
       List<Gap> missing,
-      Map<String, Instant> olderSites) {
+      Map<String, Instant> olderSites,
+      Map<Integer, Instant> olderGroups) {
     int version;
     if (!missing.isEmpty() || map.getSitesList().stream().anyMatch(it -> it.getNodesCount() == 0)) {
       version = VERSION_WITH_GAPS;
@@ -117,7 +121,8 @@ public record Manifest(
         sitesWithoutGroups,
         site,
         missing,
-        olderSites);
+        olderSites,
+        olderGroups);
   }
 
   /**

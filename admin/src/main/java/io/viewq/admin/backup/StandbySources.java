@@ -54,6 +54,13 @@ final class StandbySources {
     dates.put(group, completeAt.truncatedTo(ChronoUnit.SECONDS));
   }
 
+  /** Returns the date of each group that is older than the backup. */
+  Map<Integer, Instant> datesOfGroups(Instant began) {
+    Map<Integer, Instant> older = new TreeMap<>(dates);
+    older.values().removeIf(date -> !date.isBefore(began));
+    return older;
+  }
+
   /**
    * Returns the date of each site that is older than the backup, by its oldest group. A copy from
    * before a split stands for the child too, wherever that has gone.
@@ -62,7 +69,7 @@ final class StandbySources {
    */
   Map<String, Instant> datesOfSites(
       Instant began, Contents contents, ClusterMap map, IntFunction<String> siteOf) {
-    Map<Integer, Instant> all = new TreeMap<>(dates);
+    Map<Integer, Instant> all = datesOfGroups(began);
     for (SplitGroup split : map.getSplitGroupsList()) {
       Instant inherited = all.get(split.getParent());
       if (inherited != null && !contents.numbers().contains(split.getGroup())) {
@@ -72,13 +79,11 @@ final class StandbySources {
     Map<String, Instant> bySite = new TreeMap<>();
     all.forEach(
         (group, date) -> {
-          if (date.isBefore(began)) {
-            String site = siteOf.apply(group);
-            bySite.merge(
-                site.isEmpty() ? FirstSites.NO_SITE : site,
-                date,
-                (one, other) -> one.isBefore(other) ? one : other);
-          }
+          String site = siteOf.apply(group);
+          bySite.merge(
+              site.isEmpty() ? FirstSites.NO_SITE : site,
+              date,
+              (one, other) -> one.isBefore(other) ? one : other);
         });
     return bySite;
   }

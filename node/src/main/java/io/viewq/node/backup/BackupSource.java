@@ -7,7 +7,8 @@ import java.util.function.Consumer;
 
 /** A backup, as a restore reads it. Several threads may read a group each. */
 public interface BackupSource {
-  Instant takenAt();
+  /** Returns the time up to which it has all of a group, which ranks it among other backups. */
+  Instant dateOf(int group);
 
   /** Whether {@link #frozen} can answer for the group. */
   boolean has(int group);

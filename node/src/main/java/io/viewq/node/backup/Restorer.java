@@ -108,7 +108,7 @@ public final class Restorer {
     Restore rows = store.restore(frozen.checkpoint());
     backup.read(frozen.group(), chunk -> rows.write(chunk).join());
     rows.commit().join();
-    return revive(store, group, frozen, backup.takenAt(), map, cluster);
+    return revive(store, group, frozen, backup.dateOf(group), map, cluster);
   }
 
   /** Takes a store that holds a backup's rows to the point from which the group goes on. */
