@@ -46,3 +46,6 @@ Reading the body, encoding and checking fell from 16% of those threads to 11%, i
 
 Still flat are `send` with 27%, TLS 11%, Netty's decoder 9%, the response 7%, and the token's hash 3%.
 A response's JSON is made from the reply's objects, which are parsed from the stored result for 3.5%. Writing it straight from those bytes would describe a claimed task a second time, so it was not built.
+
+To save time, 0.4.0 and the new build once ran the warehouse load over HTTP at the same moment, on 16 cores each. That overloaded the machine: median claims took 50 to 180 ms.
+The nodes took 348 µs an operation in both of 0.4.0's runs, and 314 and 324 in the new build's, whose client threads took no less than before. So it says little, except that the gain under such contention is small.
