@@ -77,6 +77,15 @@ class DeviceLockTest(unittest.TestCase):
         proofs = [self.proves(boot="2", serial=serial) for serial in ("", "robot 2", "robot 1")]
         self.assertEqual(proofs, [False, False, True])
 
+    def test_a_containers_own_boot_id_is_no_reboot(self) -> None:
+        self.leave_note("robot 1")
+        lock = self.start(serial="robot 1")
+        (self.scratch / "boot").unlink()
+        (self.scratch / "boot").symlink_to("/proc/sys/kernel/random/boot_id")
+
+        self.assertFalse(lock.proves_alone_with(RESUMED))
+        lock.release(keeps_notes=False)
+
     def test_a_copy_on_the_same_running_system_is_no_proof(self) -> None:
         self.leave_note("robot 1")
         shutil.copytree(self.scratch / "disk", self.scratch / "copy")

@@ -93,6 +93,9 @@ class DeviceLock:
 
     def _lock(self, directory: str | os.PathLike[str]) -> None:
         self._boot = BOOT_ID.read_text().strip()
+        # LXC and systemd-nspawn mount an id of their own over it, for each start of a container.
+        if BOOT_ID.stat().st_dev != BOOT_ID.parent.stat().st_dev:
+            self._serial = ""
         import fcntl  # Wherever there is such an id, there is this module too.
 
         if not directory:

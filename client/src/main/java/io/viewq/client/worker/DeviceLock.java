@@ -49,7 +49,7 @@ final class DeviceLock {
   private static final Set<RandomAccessFile> NEVER_CLOSED = ConcurrentHashMap.newKeySet();
 
   private final Processes processes;
-  private final String serial;
+  private String serial;
   private final String names;
   private final Executor background;
   private final AtomicBoolean isSyncQueued = new AtomicBoolean();
@@ -179,6 +179,7 @@ final class DeviceLock {
   private @Nullable RandomAccessFile lock(Path wanted) throws IOException {
     boot = processes.boot();
     process = processes.self();
+    serial = processes.isBootTheKernels() ? serial : "";
     Files.createDirectories(Objects.requireNonNull(wanted.getParent()));
     wanted.toFile().createNewFile();
     inode = inodeOf(wanted);

@@ -12,6 +12,8 @@ import java.nio.file.Paths;
 final class Processes {
   static final Processes OF_THIS_SYSTEM = new Processes(Paths.get("/proc"));
 
+  private static final String BOOT_ID = "sys/kernel/random/boot_id";
+
   // Among the fields of a process's stat file that follow its name.
   private static final int STATE = 0;
   private static final int START_TIME = 19;
@@ -23,7 +25,17 @@ final class Processes {
   }
 
   String boot() throws IOException {
-    return read("sys/kernel/random/boot_id");
+    return read(BOOT_ID);
+  }
+
+  /** LXC and systemd-nspawn mount an id of their own over it, for each start of a container. */
+  boolean isBootTheKernels() {
+    try {
+      return Files.getAttribute(proc.resolve(BOOT_ID), "unix:dev")
+          .equals(Files.getAttribute(proc.resolve(BOOT_ID).resolveSibling(""), "unix:dev"));
+    } catch (IOException | UnsupportedOperationException e) {
+      return false;
+    }
   }
 
   /** Returns this process's namespace, id and start, which no other of this boot shares. */

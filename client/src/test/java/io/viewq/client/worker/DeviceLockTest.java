@@ -75,6 +75,19 @@ class DeviceLockTest {
   }
 
   @Test
+  void aContainersOwnBootIdIsNoReboot() throws IOException {
+    leaveNote("robot 1");
+    DeviceLock lock = start("disk", "boot 2", "robot 1");
+    Path bootId = scratch.resolve("proc/sys/kernel/random/boot_id");
+    Files.delete(bootId);
+    Files.createSymbolicLink(bootId, Path.of("/proc/sys/kernel/random/boot_id"));
+
+    assertThat(lock.provesAloneWith(RESUMED)).isFalse();
+    lock.release(/* keepsNotes= */ false);
+    assertThat(Processes.OF_THIS_SYSTEM.self()).startsWith("pid:[");
+  }
+
+  @Test
   void aCopyOnTheSameRunningSystemIsNoProof() throws IOException {
     leaveNote("robot 1");
     try (Stream<Path> files = Files.list(scratch.resolve("disk"))) {
