@@ -54,7 +54,9 @@ class LogMessageTest {
     assertThat(List.of(write.afterApplied(), write.hasOwner(), write.hasBearer()))
         .containsOnly(false);
     assertThat(write.askedMillis()).isEqualTo(4);
-    assertThat(((LoggedClaim) write.command()).queues()).containsExactly("pick");
+    LoggedClaim take = (LoggedClaim) write.command();
+    assertThat(take.queues()).containsExactly("pick");
+    assertThat(take).extracting("max", "leaseMillis", "isByPriority").containsExactly(1, 0L, false);
   }
 
   static List<Request> requests() {

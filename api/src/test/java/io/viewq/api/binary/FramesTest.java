@@ -67,7 +67,9 @@ class FramesTest {
         assertThat(Frames.idOf(frame) == 5 || frame[0] != 8 || frame[1] != 5).isTrue();
         continue;
       }
-      assertThat(ValidRequest.of(valid.frame()).fingerprint()).isEqualTo(valid.fingerprint());
+      ValidRequest again = ValidRequest.of(valid.request().toByteArray());
+      assertThat(again.request()).isEqualTo(valid.request());
+      assertThat(again.fingerprint()).isEqualTo(valid.fingerprint());
       accepted++;
     }
     assertThat(accepted).isBetween(runs / 100, runs / 2);
