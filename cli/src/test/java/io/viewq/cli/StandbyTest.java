@@ -101,6 +101,8 @@ class StandbyTest extends InProcessClusterScenario {
     assertThat(old.exitCode()).isEqualTo(ExitCode.UNAVAILABLE.number());
     assertThat(old.err()).contains("the backup is written, but has wh01 as of");
     assertThat(succeed(cluster.viewq("backup --check " + backup)).out()).contains("BUT wh01 as of");
+    assertThat(cluster.viewq("backup --check --max-age=2s " + backup).exitCode())
+        .isEqualTo(ExitCode.UNAVAILABLE.number());
     // A restore must rank it below a backup that the site has taken of itself since the cut.
     Backup written = Backup.open(backup);
     assertThat(written.dateOf(cluster.mapAt(1).zones().groupOf("wh01-b")))

@@ -239,7 +239,8 @@ public final class HttpApi {
       case "v1/node/doubt" ->
           new Endpoint(Permission.READ, HttpMethod.GET, (_, target) -> doubts.poll(target));
       case "v1/overview" -> monitoring(name, () -> pages.overview(token));
-      case "v1/standbys" -> monitoring(name, () -> pages.standbys(token));
+      case "v1/standbys" ->
+          monitoring(name + "?" + grant.zones(), () -> pages.standbys(token, grant.zones()));
       case "v1/node/report" -> monitoring(name, pages::report);
       case "v1/node" -> monitoring(name, pages::node);
       case "v1/node/disk" -> monitoring(name, pages::disk);

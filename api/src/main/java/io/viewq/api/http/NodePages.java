@@ -233,8 +233,8 @@ final class NodePages {
     return inTime(surveyor.overview(token), Response::encoded);
   }
 
-  CompletableFuture<Response> standbys(String token) {
-    return inTime(surveyor.standbys(token), Response::encoded);
+  CompletableFuture<Response> standbys(String token, ZonePrefix zones) {
+    return inTime(surveyor.standbys(token, zones), Response::encoded);
   }
 
   static Response bearer(TokenGrant grant, long latestIssueSecond) {

@@ -6,6 +6,7 @@ import io.viewq.api.backend.StandbyHealth;
 import io.viewq.cluster.topology.Standbys;
 import io.viewq.cluster.topology.Topology;
 import io.viewq.group.NodeId;
+import io.viewq.protocol.ZonePrefix;
 import io.viewq.protocol.wire.ClusterMap;
 import io.viewq.protocol.wire.NodeAddress;
 import java.util.List;
@@ -58,8 +59,9 @@ final class Survey {
     return latest.copy();
   }
 
-  /** Returns the body of {@code GET /v1/standbys}. It asks only their keepers, and all at once. */
-  CompletableFuture<byte[]> standbys(ClusterMap map, Topology topology, String token) {
+  /** Returns the body of {@code GET /v1/standbys}. It has the sites that those zones overlap. */
+  CompletableFuture<byte[]> standbys(
+      ClusterMap map, Topology topology, String token, ZonePrefix zones) {
     Set<NodeId> keepers = Standbys.keepers(topology).collect(toSet());
     Map<String, Finding> found = new ConcurrentHashMap<>();
     return CompletableFuture.allOf(
@@ -72,7 +74,12 @@ final class Survey {
                 StandbyHealth.allIn(
                     topology,
                     node -> found.getOrDefault(node.toString(), new Finding.Unasked()).asKeeper()))
+        .thenApply(all -> all.stream().filter(it -> overlaps(zones, it.site())).toList())
         .thenApply(standbys -> Json.MAPPER.writeValueAsBytes(Map.of("standbys", standbys)));
+  }
+
+  static boolean overlaps(ZonePrefix zones, String site) {
+    return zones.covers(site) || ZonePrefix.ofSite(site).covers(zones.stem());
   }
 
   private CompletableFuture<Void> round(ClusterMap map, String token) {

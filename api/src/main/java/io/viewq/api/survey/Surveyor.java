@@ -14,6 +14,7 @@ import io.viewq.api.backend.DiskUse;
 import io.viewq.cluster.config.Locator;
 import io.viewq.cluster.security.Tls;
 import io.viewq.group.NodeId;
+import io.viewq.protocol.ZonePrefix;
 import io.viewq.protocol.wire.ClusterMap;
 import io.viewq.protocol.wire.NodeAddress;
 import java.util.ArrayList;
@@ -64,10 +65,12 @@ public final class Surveyor implements AutoCloseable {
   }
 
   /** Returns the standbys' condition as JSON, asking their keepers with a token that may. */
-  public CompletableFuture<byte[]> standbys(String token) {
+  public CompletableFuture<byte[]> standbys(String token, ZonePrefix zones) {
     return CompletableFuture.completedFuture(token)
         .thenComposeAsync(
-            it -> survey.standbys(backend.clusterMap(), backend.administration().map().map(), it));
+            it ->
+                survey.standbys(
+                    backend.clusterMap(), backend.administration().map().map(), it, zones));
   }
 
   /** Returns the disks of those of the nodes that answer, asking with a token that may. */

@@ -96,9 +96,8 @@ public final class BackupCommand implements Callable<Integer> {
   }
 
   private void check() throws IOException, InterruptedException {
-    if (maxAge.isPresent() || avoidsStandbys) {
-      throw CommandException.usage(
-          "--max-age and --no-standby are for a new backup, not for --check");
+    if (avoidsStandbys) {
+      throw CommandException.usage("--no-standby is for a new backup, not for --check");
     }
     Backup backup = Backup.open(target).check(waived.names());
     backup.requireWhole(
@@ -113,6 +112,7 @@ public final class BackupCommand implements Callable<Integer> {
           }
         });
     backup.question().ifPresent(output.progress()::println);
+    requireRecent(intact, "intact");
   }
 
   private void take() throws IOException, InterruptedException {
@@ -141,13 +141,17 @@ public final class BackupCommand implements Callable<Integer> {
           "the backup is not whole: it lacks %s. Keep an earlier backup of that, and see 'viewq status'"
               .formatted(Gap.describe(written.missing())));
     }
+    requireRecent(written, "written");
+  }
+
+  private void requireRecent(Backup.Summary backup, String state) {
     Duration limit = maxAge.orElse(DEFAULT_MAX_AGE);
-    Map<String, Instant> old = written.sitesOlderThan(limit);
+    Map<String, Instant> old = backup.sitesOlderThan(limit);
     if (!old.isEmpty()) {
       throw new CommandException(
           ExitCode.UNAVAILABLE,
-          "the backup is written, but has %s, which is more than %s old. That site gave nothing, and its standby is behind; see 'viewq status'"
-              .formatted(Backup.Summary.describe(old), Durations.format(limit)));
+          "the backup is %s, but has %s, which is more than %s before it began. That site gave nothing, and its standby was behind; see 'viewq status'"
+              .formatted(state, Backup.Summary.describe(old), Durations.format(limit)));
     }
   }
 

@@ -120,7 +120,8 @@ final class ReplaceSiteCommand extends ArrivalCommands.ArrivalCommand {
         + Standbys.of(before, site)
             .map(
                 it ->
-                    "%nIts standby at %s is given up too. Back that up first.".formatted(it.host()))
+                    "%nIts standby at %s will follow the new history, and set aside what that lacks. Back it up first."
+                        .formatted(it.host()))
             .orElse("");
   }
 
