@@ -8,8 +8,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.viewq.group.Checkpoint;
 import io.viewq.group.View;
 import io.viewq.protocol.wire.ClaimedTask;
+import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.protocol.wire.Reply;
+import io.viewq.protocol.wire.Request;
 import io.viewq.protocol.wire.TaskState;
+import io.viewq.protocol.wire.Write;
 import io.viewq.simulator.clients.Call;
 import io.viewq.simulator.clients.Queues;
 import io.viewq.simulator.cluster.Interception;
@@ -47,6 +50,18 @@ final class RetryScenariosTest extends DeviceStory {
         .containsExactly("x");
     assertThat(story.stateOf("y", C)).isEqualTo(TaskState.READY);
     story.finish();
+  }
+
+  @Test
+  void aWriteInASessionThatWasNeverOpenedDoesNothing() {
+    story.dismissCheckers(); // They take every session for one that was opened.
+    Write.Builder write = Verbs.enqueue(Queues.PICK, Verbs.task("x"));
+    String opened = robot.prepare(Verbs.claim()).request().getWrite().getSession();
+    Operation stray =
+        story.prepare(Request.newBuilder().setWrite(write.setSession(opened + "0").setSeq(1)));
+
+    assertThat(story.send(stray, A).awaitError()).isEqualTo(ErrorCode.SESSION_EXPIRED);
+    assertThat(story.stateOf("x", A)).isEqualTo(TaskState.TASK_STATE_UNSPECIFIED);
   }
 
   @Test

@@ -9,7 +9,9 @@ import io.viewq.protocol.testing.KnownIssue;
 import io.viewq.protocol.wire.Cancel;
 import io.viewq.protocol.wire.Enqueue;
 import io.viewq.protocol.wire.ErrorCode;
+import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.TaskState;
+import io.viewq.protocol.wire.Update;
 import io.viewq.protocol.wire.Where;
 import io.viewq.protocol.wire.Write;
 import io.viewq.simulator.clients.Call;
@@ -74,6 +76,27 @@ final class SlowApplyScenariosTest extends DeviceStory {
     assertThat(story.await(next).hasFailure()).isFalse();
     assertThat(story.now().minus(end)).isLessThan(Duration.ofMillis(10));
     assertThat(story.syncedIndex(B) - before).isLessThan(TASKS + TASKS / 10);
+    story.finish();
+  }
+
+  @Test
+  void aRecallBehindARunningUpdateStillMeetsEveryTask() {
+    int tasks = 100;
+    Enqueue.Builder wave = Enqueue.newBuilder().setQueue(Queues.PICK);
+    IntStream.range(0, tasks).forEach(i -> wave.addTasks(Verbs.task("w" + i)));
+    succeed(manager, A, Write.newBuilder().setEnqueue(wave));
+    Where all = Where.newBuilder().setQueue(Queues.PICK).build();
+
+    Call update =
+        manager.write(
+            A, Write.newBuilder().setUpdate(Update.newBuilder().setWhere(all).setPriority(1)));
+    story.runFor(Duration.ofMillis(10));
+    assertThat(update.isDecided()).isFalse();
+    Reply recall =
+        succeed(robot, A, Write.newBuilder().setCancel(Cancel.newBuilder().setWhere(all)));
+
+    assertThat(story.await(update).getUpdated()).isEqualTo(tasks);
+    assertThat(recall.getRecalled().getCancelled()).isEqualTo(tasks);
     story.finish();
   }
 
