@@ -34,6 +34,20 @@ The plain shape, unless it says otherwise. Each is the best of two or three runs
 
 The second row begins higher than the first ends. In between, tasks had come to keep their names as bytes, which the old decoder made from strings.
 
+## All together
+
+These include the changes to rows, tasks and the dispatcher that were made at the same time. Each is a follower's whole CPU time in µs, store and collector included, with the old and the new build in turn. The aim was half, and under 900 bytes.
+
+| runs | shape | before | after | bytes allocated |
+|---|---|---|---|---|
+| The script, on a host with no other work, before the last few changes | Plain | 4.6, 4.7, 4.8 | 3.3, 4.4, 4.3 | 2,380 to 896 |
+| | Warehouse | 11.0, 12.3, 12.4 | 9.2, 9.7, 9.6 | 3,160 to 1,420 |
+| The script, on two cores of an overloaded host | Plain | 6.4, 6.7, 7.3 | 5.3, 5.6, 5.9 | 2,370 to 895 |
+| | Warehouse | 15.8, 15.9, 16.1 | 12.1, 15.3 | 3,150 to 1,375 |
+| With huge pages, on the same cores at a calmer time | Plain | 4.8, 5.2, 5.2 | 2.9, 3.6 | The same |
+
+So the time's aim was missed: it is 0.8 to 0.9 by the script, and 0.6 to 0.7 with a node's huge pages. The gain shrinks when neighbours empty the shared cache, since the rows that an operation touches are as many as before.
+
 ## Decisions
 
 **A command is checked whole, and then read again.** A malformed message must be skipped by every replica before it has changed anything. The first pass keeps offsets, so only an enqueue's tasks are read twice.
