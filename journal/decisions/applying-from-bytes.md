@@ -43,10 +43,10 @@ These include the changes to rows, tasks and the dispatcher that were made at th
 | The script, on a host with no other work, before the last few changes | Plain | 4.6, 4.7, 4.8 | 3.3, 4.4, 4.3 | 2,380 to 896 |
 | | Warehouse | 11.0, 12.3, 12.4 | 9.2, 9.7, 9.6 | 3,160 to 1,420 |
 | The script, on two cores of an overloaded host | Plain | 6.4, 6.7, 7.3 | 5.3, 5.6, 5.9 | 2,370 to 895 |
-| | Warehouse | 15.8, 15.9, 16.1 | 12.1, 15.3 | 3,150 to 1,375 |
+| | Warehouse | 15.8, 15.9, 16.1 | 12.1, 15.3, 15.4 | 3,150 to 1,375 |
 | With huge pages, on the same cores at a calmer time | Plain | 4.8, 5.2, 5.2 | 2.9, 3.6 | The same |
 
-So the time's aim was missed: it is 0.8 to 0.9 by the script, and 0.6 to 0.7 with a node's huge pages. The gain shrinks when neighbours empty the shared cache, since the rows that an operation touches are as many as before.
+So the time's aim was missed: the medians give 0.8 to 0.95 by the script, and the plain shape 0.6 to 0.7 with a node's huge pages on a calmer host. My guess is that the gain shrinks when neighbours empty the shared cache, since an operation touches as many rows as before.
 
 ## Decisions
 
