@@ -16,6 +16,9 @@ final class DataPath {
   /** Holds the round trips negated, so that it gives the least. */
   private final RecentMaximum roundTrips = new RecentMaximum(-LONGEST_LAG_MILLIS);
 
+  /** Slices keep the queue far shorter, but not from the first moment. */
+  private static final long SLICE_DELAY_MILLIS = 200;
+
   /** A peer that pauses lags by as much as it is silent, and by this much more at most. */
   private static final long PAUSE_MARGIN_MILLIS = 30;
 
@@ -26,12 +29,14 @@ final class DataPath {
   private long lagMillis;
   private long peakMillis;
   private long bulkLagMillis;
+  private boolean isBehindBulk;
 
   /** The ticks of the present lag that silence does not explain. */
   private int heardTicks;
 
   private long slicesAt = Integer.MIN_VALUE;
   private double lossyTicks;
+  private long laggedAt = Integer.MIN_VALUE;
 
   /** Takes a heartbeat's round trip. The least recent one is distance, and not lag. */
   void noteRoundTrip(long millis, long now) {
@@ -47,11 +52,15 @@ final class DataPath {
     last = reading;
 
     long waitedMillis = (long) reading.unansweredProbes() * FailureDetector.TICK_MILLIS;
+    long formerMillis = lagMillis;
     lagMillis = Math.max(0, waitedMillis + roundTrips.get(now));
-    bulkLagMillis = Math.min(lagMillis, Math.max(bulkLagMillis, reading.bulk().excusedMillis));
+    // What has queued behind a large message has yet to pass when that has.
+    isBehindBulk = reading.bulk() != Bulk.NONE || (isBehindBulk && lagMillis > formerMillis);
+    bulkLagMillis = isBehindBulk ? lagMillis : Math.min(lagMillis, bulkLagMillis);
     slicesAt = reading.bulk() == Bulk.SLICES ? now : slicesAt;
     peakMillis = Math.max(peakMillis, lagMillis);
     if (lagMillis > FailureDetector.TICK_MILLIS) {
+      laggedAt = now;
       heardTicks += lagMillis - silenceMillis > PAUSE_MARGIN_MILLIS ? 1 : 0;
       return 0;
     }
@@ -76,11 +85,16 @@ final class DataPath {
 
   /** Returns how much slices may lately have delayed the heartbeats, which share their way. */
   long sliceDelayMillis(long now) {
-    return now - slicesAt < LONGEST_LAG_MILLIS ? Bulk.SLICES.excusedMillis : 0;
+    return now - slicesAt < LONGEST_LAG_MILLIS ? SLICE_DELAY_MILLIS : 0;
   }
 
   /** Counts ticks and not packets, since one burst that TCP repairs at once harms nobody. */
   double lossyTicks() {
     return lossyTicks;
+  }
+
+  /** Packets that merely change places count as repairs too, but keep no probe waiting. */
+  boolean hasLatelyLagged(long now) {
+    return now - laggedAt < LOSS_MEMORY_MILLIS;
   }
 }

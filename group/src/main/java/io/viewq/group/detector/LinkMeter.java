@@ -10,19 +10,13 @@ public interface LinkMeter {
   /** A larger message can make a sound link lag. */
   int BULKY_BYTES = 16 << 10;
 
-  /** What can delay a sound link, and by how much. Another sequencer would do no better. */
+  /** What can delay a sound link. Another sequencer would do no better. */
   enum Bulk {
-    NONE(0),
-    /** Their sender keeps the queue far shorter, but not from the first moment. */
-    SLICES(200),
-    /** One of over {@link #BULKY_BYTES} has begun to arrive. */
-    MESSAGE(Integer.MAX_VALUE);
-
-    final int excusedMillis;
-
-    Bulk(int excusedMillis) {
-      this.excusedMillis = excusedMillis;
-    }
+    NONE,
+    /** Those of a message of over {@link #BULKY_BYTES} are arriving. */
+    SLICES,
+    /** Such a message has begun to arrive whole. */
+    MESSAGE
   }
 
   /**

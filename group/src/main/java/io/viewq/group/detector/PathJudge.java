@@ -38,13 +38,14 @@ final class PathJudge {
       }
     }
     for (PeerHealth peer : trusted) {
-      if (peer.isSettled(now) && isWorstByFar(peer, trusted, limitMillis)) {
+      if (peer.isSettled(now) && isWorstByFar(peer, trusted, limitMillis, now)) {
         blame(peer, now);
       }
     }
   }
 
-  private static boolean isWorstByFar(PeerHealth peer, List<PeerHealth> trusted, long limitMillis) {
+  private static boolean isWorstByFar(
+      PeerHealth peer, List<PeerHealth> trusted, long limitMillis, long now) {
     boolean hasWitness = false;
     long othersLagMillis = 0;
     double othersLossyTicks = 0;
@@ -58,7 +59,9 @@ final class PathJudge {
     boolean lags =
         peer.path().unexcusedLagMillis()
             > Math.max(limitMillis, LEAST_LAG_MILLIS + 2 * othersLagMillis);
-    boolean isLossy = peer.path().lossyTicks() > LEAST_LOSSY_TICKS + 3 * othersLossyTicks;
+    boolean isLossy =
+        peer.path().lossyTicks() > LEAST_LOSSY_TICKS + 3 * othersLossyTicks
+            && peer.path().hasLatelyLagged(now);
     return hasWitness && (lags || isLossy);
   }
 

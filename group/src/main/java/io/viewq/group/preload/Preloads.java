@@ -3,6 +3,7 @@ package io.viewq.group.preload;
 import io.viewq.group.Clock;
 import io.viewq.group.NodeId;
 import io.viewq.group.Tuning;
+import io.viewq.group.detector.LinkMeter;
 import io.viewq.group.message.Flow;
 import io.viewq.group.message.Message;
 import io.viewq.group.message.Message.Abridged;
@@ -134,7 +135,7 @@ public final class Preloads {
         return held.restore(abridged);
       }
       case Slice slice -> {
-        if (slice.offset() > 0) {
+        if (slice.totalBytes() > LinkMeter.BULKY_BYTES) {
           lastSliceMillis.put(from, clock.monotonicMillis());
         }
         int heldBytes = held.add(group, slice);

@@ -44,6 +44,17 @@ final class SliceSender {
 
   private static final int OPENING_ROUND_TRIPS = 4;
 
+  /**
+   * A request expires unless it is ordered within four seconds, plus the time that its bytes take
+   * at this rate. Slices may use that time, and most of the seconds.
+   */
+  private static final int LEAST_BYTES_PER_MILLI = 100;
+
+  private static final long SPARE_MILLIS = 3_500;
+
+  /** A link's rate over a shorter time says too little. */
+  private static final long TELLING_MILLIS = 1_000;
+
   /** A message waits for its last peer, so none should be further ahead than this. */
   private static final int LEAD_BYTES = 32 << 10;
 
@@ -90,6 +101,7 @@ final class SliceSender {
     final Upload upload;
     final Peer peer;
     final long number;
+    final long arrivedAtStart;
     long arrivedBefore;
     int sentBytes;
 
@@ -97,7 +109,21 @@ final class SliceSender {
       this.upload = upload;
       this.peer = peer;
       this.number = number;
+      arrivedAtStart = peer.arrivedBytes;
       arrivedBefore = peer.arrivedBytes;
+    }
+
+    /**
+     * Whether the message would expire first, so that it had better be ordered and go whole. Past
+     * its half, the rest is quicker than that.
+     */
+    boolean isTooLate(long nowMillis) {
+      long millis = nowMillis - upload.beganMillis;
+      long leftMillis = SPARE_MILLIS + upload.bytes.length / LEAST_BYTES_PER_MILLI - millis;
+      long unsentBytes = upload.bytes.length - sentBytes;
+      return millis >= TELLING_MILLIS
+          && unsentBytes > sentBytes
+          && unsentBytes * millis > (peer.arrivedBytes - arrivedAtStart) * leftMillis;
     }
 
     /** Counts other messages' slices too, since those that went first do not make a peer slow. */
@@ -230,7 +256,10 @@ final class SliceSender {
     }
   }
 
-  /** Gives up the peers that have lost slices, or are far slower than the rest. */
+  /**
+   * Gives up the peers that have lost slices, are far slower than the rest, or would make a message
+   * expire.
+   */
   void tick(long stepMillis) {
     if (peers.isEmpty()) {
       return;
@@ -257,7 +286,8 @@ final class SliceSender {
           copy.upload.idleMillis
               - LEAST_PATIENCE_MILLIS
               - OPENING_ROUND_TRIPS * copy.peer.window.roundTripMillis();
-      if (MOST_SLOWDOWN * copy.carriedBytes() < copy.upload.neededRate * millis) {
+      if (copy.isTooLate(nowMillis)
+          || MOST_SLOWDOWN * copy.carriedBytes() < copy.upload.neededRate * millis) {
         end(copy);
       }
     }

@@ -20,6 +20,7 @@ import io.viewq.simulator.cluster.Packet;
 import io.viewq.simulator.cluster.Programs;
 import io.viewq.simulator.cluster.Setup;
 import io.viewq.simulator.cluster.Weather;
+import io.viewq.simulator.observe.Observation.Multicast;
 import io.viewq.simulator.observe.Operation;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -71,12 +72,12 @@ final class SliceScenariosTest extends DeviceStory {
 
   @Test
   void aBatchThatOutlastsItsCallersPatienceIsStillAppliedAndChangesNoView() {
-    story.limitBandwidth(BYTES_PER_SECOND / 4);
-    Operation batch = manager.prepare(batch());
+    story.limitBandwidth(BYTES_PER_SECOND);
+    Operation batch = manager.prepare(batch(5 * BATCH_TASKS));
 
     assertThat(story.send(batch, A).awaitError()).isEqualTo(ErrorCode.OUTCOME_UNKNOWN);
     assertThat(timeOfAWrite(A, 10)).isLessThan(ofMillis(300));
-    story.runFor(ofSeconds(1));
+    story.runFor(ofSeconds(2));
 
     assertThat(story.send(batch, A).await().hasFailure()).isFalse();
     assertThat(story.sent(packets().to(B).of(Message.Slice.class, it -> it.offset() == 0)))
@@ -123,8 +124,10 @@ final class SliceScenariosTest extends DeviceStory {
     sendBatch(A);
     story.runFor(ofMillis(100));
 
+    int before = story.seen(Multicast.class).size();
     story.send(manager.prepare(Verbs.enqueue(Queues.PICK, Verbs.task("later"))), A).await();
 
+    assertThat(story.seen(Multicast.class)).as("it was not deferred").hasSize(before + 1);
     assertThat(story.stateOf("t1", A)).isEqualTo(TaskState.READY);
   }
 
@@ -238,8 +241,12 @@ final class SliceScenariosTest extends DeviceStory {
   }
 
   private Write.Builder batch() {
+    return batch(BATCH_TASKS);
+  }
+
+  private Write.Builder batch(int size) {
     Enqueue.Builder enqueue = Enqueue.newBuilder().setQueue(Queues.PUT);
-    for (int i = 0; i < BATCH_TASKS; i++) {
+    for (int i = 0; i < size; i++) {
       enqueue.addTasks(Verbs.task("t" + ++tasks, TASK_BYTES));
     }
     return Write.newBuilder().setEnqueue(enqueue);

@@ -10,7 +10,6 @@ import io.viewq.protocol.testing.KnownIssue;
 import io.viewq.protocol.wire.TaskState;
 import io.viewq.simulator.clients.Queues;
 import io.viewq.simulator.cluster.Setup;
-import io.viewq.simulator.observe.Operation;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
@@ -20,13 +19,16 @@ final class SlowLinkScenariosTest extends SlowLinkStory {
     super(Setup.plain(5));
   }
 
-  @KnownIssue("a sequencer is blamed for its slices, though all links are as slow")
   @Test
-  void aBatchOnANetworkThatIsSlowForAllCostsATakeover() {
-    sendFourTimesOnSlowLinks(3);
+  void aLargeEntryFromAFollowerChangesNoSequencer() {
+    settle();
+    story.limitBandwidth(BYTES_PER_SECOND);
+
+    story.send(manager.prepare(largeEnqueue()), B);
+    story.runFor(Duration.ofSeconds(15));
 
     assertThat(story.stateOf("large", C)).isEqualTo(TaskState.READY);
-    assertThat(causes()).contains(View.Cause.FAILOVER);
+    assertThat(causes()).doesNotContain(View.Cause.FAILOVER);
     story.finish();
   }
 
@@ -42,15 +44,5 @@ final class SlowLinkScenariosTest extends SlowLinkStory {
     }
 
     assertThat(story.sequencer()).contains(A);
-  }
-
-  private void sendFourTimesOnSlowLinks(int secondsOnTheWire) {
-    settle();
-    story.limitBandwidth(BYTES_PER_SECOND);
-    Operation enqueue = manager.prepare(enqueueOf(secondsOnTheWire));
-    for (int tries = 0; tries < 4; tries++) {
-      story.send(enqueue, story.sequencer().orElseThrow());
-      story.runFor(Duration.ofSeconds(3L * secondsOnTheWire));
-    }
   }
 }

@@ -19,9 +19,12 @@ import io.viewq.protocol.wire.Write;
 import io.viewq.simulator.clients.Queues;
 import io.viewq.simulator.cluster.Packet;
 import io.viewq.simulator.cluster.Setup;
+import io.viewq.simulator.observe.Operation;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * One message takes longer on the wire than any of the protocol's waits. These stories hold whether
@@ -148,6 +151,23 @@ abstract class SlowLinkStory extends DeviceStory {
     starveWhileOthersAreALittleLate(E, List.of(C));
 
     assertThat(causes()).contains(View.Cause.FAILOVER);
+    story.finish();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3", "6", "12", "30"})
+  void aNetworkThatIsSlowForAllChangesNoSequencer(int secondsOnTheWire) {
+    settle();
+    story.limitBandwidth(BYTES_PER_SECOND);
+
+    Operation enqueue = manager.prepare(enqueueOf(secondsOnTheWire));
+    for (int tries = 0; tries < 4; tries++) {
+      story.send(enqueue, story.sequencer().orElseThrow());
+      story.runFor(Duration.ofSeconds(3L * secondsOnTheWire));
+    }
+
+    assertThat(story.stateOf("large", C)).isEqualTo(TaskState.READY);
+    assertThat(causes()).doesNotContain(View.Cause.FAILOVER);
     story.finish();
   }
 
