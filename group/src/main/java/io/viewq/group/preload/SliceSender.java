@@ -120,7 +120,7 @@ final class SliceSender {
     boolean isTooLate(long nowMillis) {
       long millis = nowMillis - upload.beganMillis;
       long leftMillis = SPARE_MILLIS + upload.bytes.length / LEAST_BYTES_PER_MILLI - millis;
-      long unsentBytes = upload.bytes.length - sentBytes;
+      long unsentBytes = (long) upload.bytes.length - sentBytes;
       return millis >= TELLING_MILLIS
           && unsentBytes > sentBytes
           && unsentBytes * millis > (peer.arrivedBytes - arrivedAtStart) * leftMillis;
