@@ -48,3 +48,26 @@ A replica that is not serving yet asked only for leisurely turns. So the busiest
 Followers' do not: a single node that returns replays for groups that are served elsewhere, and must not hold up those that it has taken back.
 
 The clients' part is in [Cheap dials](standbys.md).
+
+## The targets are missed
+
+`viewq bench --scenario all-restart --backlog 1000000 --payload 40 --warmup 10s --trials 1`, with 40,000 devices on 17,000 Java clients, and five nodes beside them on 32 otherwise idle cores. Each row is one trial with the cache unless it says otherwise, and was ended before the bench's final check of answers.
+
+| | all ready, s | longest wait, s | nodes' core-seconds |
+|---|---|---|---|
+| As it stands, while the host withheld 137 core-seconds from the run | 25.9 | **23.8** | 624 |
+| Without replay first, on a calm host | 17.8 | **20.2** | 454 |
+| An hour's commits earlier: no cache, and no replay first | 28.5 | Cut off | |
+| That build, as `power-cut` | 22.9 | Not printed | 615 |
+| That build, with one C2 thread and not two | 12.0 | Not printed | 477 |
+
+Three more trials of that hour were cut off before all nodes were ready, among them the only one with the old client. So no change's own gain is known at this size, and **replay first has not been shown to help**: its one trial was the slower, on a worse host.
+
+**The limit is CPU.** In the second row the nodes listened after 4 s and had their views after 5.4. They spent 119 core-seconds on applying, 109 on compiling, 50 on clients and 35 on handshakes. The bench's own devices took 255 more, which real ones bring along.
+That is 22 s of all 32 cores, and 10 s would need less than half of it. A profile of the devices in a small outage was flat: a quarter dials, and a quarter looks at late calls, which they now take less often.
+
+| what is left to try | why it was not done |
+|---|---|
+| One C2 thread | It halves the pace at which every node reaches its peak, and five servers do not share cores |
+| C2 only after the arrears | No supported way was found. A directive that excludes a method does so for good, by my memory of the JVM's source |
+| Deleting `Preload` | The cache spares reading and verifying classes, but not their initialisers, native libraries or Bouncy Castle's signed jars, which are what it overlaps. A node without a cache needs it too. Its gain beside the cache was not measured |

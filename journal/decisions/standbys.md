@@ -36,3 +36,7 @@ The bench's Java clients had shared one `SSLContext`, and so resumed each other'
 | HTTP recipe | 1,037; 498; 947 | 368; 253; 100; 144 |
 
 Both now wait alike in each trial, so what is left is the cluster's time and the host's. The changes were not timed one by one.
+
+`stampede-standby` at full size on 32 idle cores took 966 ms, with a p99 of 755 ms for the other devices, against a target of 450. That is one trial, the cluster's first, in which the code of a failover is cold. The bench's standbys show no token, so all 8,000 signatures are checked in the stampede; a ping with a token is the next thing to try.
+
+[A quick start](quick-start.md) has the restart of all nodes.
