@@ -60,6 +60,50 @@ Three external loads had models or commands of earlier releases. Each ran once a
 | `waves.test.js` | A retried recall meets more new tasks than it counted. The trend's tests gave way to one with exact figures in `true-words.test.js`, and level 1's test is gone | Stricter |
 | `supervisor.test.js` | Expects a reworded message | As strict |
 
-## Changed after this reading
+## Changed after the first reading
 
 `UpgradeTest` now expects a node that is too old to stop once it hears the map, where it used to stay up and be named by `viewq status`. That line of `status` has no test now. `BackupTest` resumes its zone by its whole name. Nobody else has read these two changes.
+
+## A second reading: the engine, the judge of links, and slices
+
+Another model that had written none of them read the changes to existing tests, checkers, planted bugs and targets from 718e681c on. It ran the former link scenarios on both builds.
+It did not review new tests and checkers, such as `StandbyChecker`, or the bench's HTTP devices.
+
+### Eased without cause
+
+| check | how it had been eased | now |
+|---|---|---|
+| `SlowLinkScenariosTest` | It ran only on the program without slices. With slices, a batch that took 6 s or more on links of 8 KiB/s was never applied | The product is fixed. `SlowLinkStory` has the stories that both programs must pass |
+| Its stories in which no sequencer may change | They began in a node's first 5 s, in which it is no longer judged. After a rest, three had a takeover, where 718e681c passed them all | They rest first. Two takeovers are fixed. The third, of a sequencer whose narrow intake the majority needs, is a known issue |
+| `LogMessageTest` | It no longer compared the logged claim's count, lease and order | It does |
+| The API's `FramesTest` | It compared only fingerprints, and did not encode the request anew | It does, and compares the requests too |
+
+### Easier, because the product or a promise changed
+
+| check | how | the cause |
+|---|---|---|
+| `SlowLinkStory`, `LongLinkScenariosTest` | Four stories of a narrow uplink under large entries, and the set-up of two more, fail in their former form. All but one use small writes now, and that one is a `@KnownIssue` | **Weaker than 0.4.0:** such a link keeps its groups |
+| `SlowLinkStory`, `PathScenariosTest`, the bench's `slow-link` | A bad link is tried again, where it had to stay out. The bench allows four changes of sequencer, not two. A network that is narrow for all may have two takeovers | **Weaker than 0.4.0**, and among the known issues |
+| `SlowLinkStory` | Hiccups that must change nothing are 10 ms, not 180. A starved intake may have any successor, and need not stay out for a minute. Lost large packets are 8 KiB, not 24, and begin after a rest | A lag of 60 ms is now a verdict, and larger messages are sliced |
+| `LongLinkScenariosTest` | It waits for any sequencer but B, and no longer for none. So it no longer shows that B has stood back too | A now takes over during the cut. The last assertion is the same |
+| `SliceScenariosTest` | The batch that outlasts its caller is five times as large, on a link four times as fast | On the slower link it now goes whole, and delays devices |
+| `SenderOrderChecker` | A message in a lane may be overtaken from outside that lane. It takes the sender's word for the lane | The contract of `multicastInLane`. Seeds draw no faults aimed at slices |
+| `WholeBackupTest` | A backup that lacks a site is written, and `--check` must name the site | Partial backups are a feature |
+| `DurableWritesTest` | Exempts `DeviceLock` | Losing its directory costs only a wait |
+| `ValidRequestTest` | No longer tries half a surrogate pair | No frame can hold one. `RequestMappingTest` and the client's `CallTest` have the case |
+| `TestBoard` | No longer compares each stored result with a reply made from records. Three generators make only valid commands | The records are gone, and commands pass the real check. Every test now reads its replies from the stored bytes |
+| `era-granted-twice` | It also takes out the replica's own guard, so the directory's guards are no longer shown to matter alone | That guard is new |
+| `loss-by-a-fixed-limit`, `full-links-taken-for-slow` | Deleted | `PathJudgeTest` has the first one's rule, and `lag-behind-bulk-taken-for-slow` replaces the second |
+| Python's scripted tests; `scripts/check-archive` | Run without a standby connection; warms up only the commands | `test_standby.py` and `test_node_cache.py` cover those |
+
+### As strict, or stricter
+
+| check | change | verdict |
+|---|---|---|
+| `PaceScenariosTest` | Takes either reason for leaving a distant sequencer. The views must be the same | As strict |
+| `SimulatedWatchdog`, `WorkerThreadsTest`, `MeshTest` | Ported. The steps and stamps that they lost are gone from the product, as are the subjects of `OwnLinksTest` and of one test in `FailureDetectorTest` | As strict |
+| `ReadIntervalTest` | Pins both sides of the new limit for saturation | As strict |
+| The simulator's payloads | Are noise, so that they fill links although bundles are compressed. A quarter of the seeds' payloads still compress | As strict |
+| `SupersededOpenings` | Tells workers apart by zone, and corrects no read | Stricter |
+| The other planted bugs, and tests of `state`, `service`, `api` and `admin` | Ported to the new types | As strict |
+| The bench's other targets | Lower limits, and each trial waits for the clients to return. `--spare-cores` makes a return easier, but is off by default and is printed | Stricter |
