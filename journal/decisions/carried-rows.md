@@ -29,7 +29,7 @@ A write-back in slices *carries* the rows that their kind's rule chooses. They a
 | Tasks | While the claim is not in the indexes, which is up to 30 s after its last renewal. So the carried tasks *are* the stored list of those claims |
 | Runs | While it grows, and has under 24 tasks |
 
-A cache that is full carries nothing, and neither does a snapshot, a backup or a split. So only a restart ever reads the blocks.
+A cache that is full carries nothing, [unless blocks fill it](rows-as-objects.md), and neither does a snapshot, a backup or a split. So only a restart ever reads the blocks.
 
 A timer settles only the claims that are due, and an opening only its worker's. Both search flat arrays. Listing claimed tasks and searching by name still settle all of a group's, which is at most 8,192.
 By estimate that stops a hot group for up to 40 ms, as does the write-back before a snapshot. It has not been measured.

@@ -50,6 +50,32 @@ Smaller changes are known only by their share in a profile:
 **A saturated group's write-backs now carry its claims.** Blocks of events and finished tasks filled its cache every second, and a write-back for room carried no row. So all its claims were indexed, only to be completed moments later, and the slices often lost the race and ended in one long step.
 It now carries if such blocks are half of what is unwritten, and a slice does not count their size. On one zone with 4,096 devices, write-backs and taking claims out of the indexes fell from 7.8% of the apply thread to 2.7%. The totals of one pair of runs did not differ beyond the noise.
 
+## All together
+
+These include the changes to reading the log and to the store. The start and the end of the work replayed the same logs side by side on a busy machine, with the heap touched beforehand. They are a follower's whole CPU.
+
+| load | µs before | after | ratio | bytes before | after |
+|---|---|---|---|---|---|
+| Plain | 9.2; 5.6 | 5.0; 3.5 | 0.54; 0.62 | 2,370 | 898 |
+| Warehouse | 16.7; 12.7 | 12.0; 10.2 | 0.72; 0.80 | 3,160 | 1,375 |
+| Warehouse, backlog of 2 million | 17.9 | 13.5 | 0.76 | 3,520 | 1,760 |
+| Loading that backlog, for each task | 4.8 | 3.7 | 0.77 | 1,680 | 1,130 |
+
+**Only the plain load's allocation meets the aim.** On the idle machine, before the store's changes, the ratios were worse: 0.92 and 0.69 plain, 0.82 and 0.84 on the warehouse load, and 0.9 on the deep backlog. The benchmark's own reading is 200 of the bytes.
+
+On a store in memory, a recall of 50,000 tasks took 2.2 µs a task by tag, against 3.1, and 1.9 by queue, against 3.6. Reprioritising took 3.9 against 5.2.
+`bench/wide` on three nodes loaded a million tasks only 1.07 times as fast.
+
+One node alone took 40 million tasks and then 8,000 operations a second from all 17,000 clients, with its files dropped from the page cache. Other work on the machine differed greatly between the runs, so they settle nothing about speed.
+
+| | before | after, profiled while loading | after |
+|---|---|---|---|
+| Thousands of tasks loaded a second | 134 | 130 | 265 |
+| Most memory, MiB | 3,217 | 3,661 | 2,803 |
+| A claim's 99th percentile, ms | 54 | 312 | 147 |
+
+In the profiled run, about 550 MB of the heap was live, so the rows stay within their budget. The rest is what the heap grew to during the load.
+
 ## What did not work
 
 | tried | result |
