@@ -21,6 +21,6 @@ The first copy took 109 s at 11.9 Mbit/s, while the load went on.
 
 ## Not measured
 
-- The site's claims with and without a standby, on an idle machine. On a busy one, their p99 ranged from 7 to 56 ms without one, which hides a difference of a tenth.
+- The site's claims with and without a standby, on an idle machine. The target is a p99 within a tenth. Four runs on a busy machine cannot tell: with a current standby it was 13% to 503% of that without, and in the last run 50, 18 and 69 ms against 23, 26 and 17.
 - A kernel without BBR, a real uplink, or one that others use too.
 - A standby with a full disk. The simulator shows that the site does not wait for one.
