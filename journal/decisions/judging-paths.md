@@ -35,8 +35,10 @@ The probes ride in writes that a busy node makes anyway, and stop while it rests
 - **No excuse for large messages.** On a network that is slow for all, one entry then deposed each sequencer in turn, and expired before it was ordered. Lag that arises while a frame of over 16 KiB arrives is now left out.
   The price: a narrow link that carries only such frames is not found by its probes. The trials did find that. [Slices](slices.md) remove most such frames.
 - **An excuse that ran out with time.** The small messages behind a large one drain slowly, and were held against the link. The excuse is now an amount, which shrinks with the lag.
-- **Taking the limit for silence as the least limit for lag,** so that a tolerated pause would not count. A narrow link delivers in bursts, and each gap raised that limit. On a quiet machine the probes then never fired, and the wait was 2,361 ms.
+- **Taking the limit for silence as the least limit for lag,** so that a tolerated pause would not count. A narrow link delivers in bursts, and each gap raised that limit. That is the likeliest reason why `slow-link` still took 2,361 ms on a quiet machine, but that run had no trace.
   A pause is now told from a lag by whether the peer was heard while it grew.
+- **Counting every repair.** Behind a queueing discipline, a healthy link reached 8 lossy ticks with no lag, probably from packets that changed places. A wrong verdict would also hold the right one off for 10 s, so this is the other suspect for those 2,361 ms. Repairs now count only on a link that has lately lagged.
+- **Excusing only the lag until a large message has arrived.** What had queued behind it made the lag grow on. A second reader found that, by letting the old scenarios begin after the 5 s in which nobody is judged.
 - **Deleting the search's turn of 300 ms.** Verdicts by heartbeats still come up to 100 ms apart, so the wrong successor won in some seeds. It stays for those, and a bad link has the turn of 50 ms.
 - **Passing the majority's verdict on in the slow node's heartbeats,** in its place. It came about 56 ms late.
 - **Reproducing a lack of CPU with five nodes on three busy cores.** Waits reached a minute, but neither build had a takeover, since the scheduler favours the detector's sleeping thread. Only stalls of the whole process do it.
@@ -44,6 +46,11 @@ The probes ride in writes that a busy node makes anyway, and stop while it rests
 A node never judges itself, so it missed a step of the patience that grows when slowness follows the role, and a test passed or failed by its seed. Its peers' verdict on it now counts as a step.
 
 ## Results
+
+The first version, at full load on a quiet machine, gave 200 ms under loss, 122 with a slow CPU, 2,361 on a narrow link, and 196 and later 1,387 with a slow disk. The judge and the shorter timeout were not timed apart.
+The later changes have no valid figure at full load: that machine's host then stole a quarter of its time. A slow disk's late waits hit all groups alike, which suggests the journal of the file system that the nodes share. That is not shown.
+
+With 2% loss on all links, three losses in a row now and then make one follower find the sequencer slow. No majority did in 30 s.
 
 Here a random node was stopped about five times a second, for an exponential time of 40 ms in the mean and 400 at most. Each figure is one run of 100 s, at 1,000 operations a second, side by side on a busy machine.
 
@@ -59,4 +66,4 @@ The simulator's `nodesThatAllStallByTurnsAreSoonLeftAlone` fails without the hab
 `PathScenariosTest` has each rule, with a stream of small writes. The simulator works the echoes out from its links' queues and sends no probes, which would double its events. It now also models TCP's repairs.
 
 Four scenarios had a sequencer replaced for a slow uplink that carried only large entries. Three are now in that class with small writes, and have a limit of 0.2 s where they had 6. The other asked that a link which carries much be compared with idle ones, which only a trial can do.
-Two demanded that a mended-looking link stay out for minutes, and now demand ever rarer tries. The hiccups that must change nothing are 10 ms, where they were 180.
+Two demanded that a mended-looking link stay out for minutes, and now demand ever rarer tries. The hiccups that must change nothing are shorter than the new limit, where they were 180 ms.

@@ -33,7 +33,12 @@ It aims at a queue of 20 ms, grows by half in each round trip, and shrinks over 
 
 The simulator's links do not share an uplink, so it showed none of the last four. `PreloadsTest` has that model.
 
-The sender's queue made its peers find it slow. While slices arrive, up to 200 ms of lag and of the heartbeats' delay is now excused.
+The sender's queue made its peers find it slow. While slices arrive, their lag and 200 ms of the heartbeats' delay are now excused. A limit of 200 ms on the lag too cost takeovers on very thin links.
+
+## A batch that expires on its way
+
+A request expires unless it is ordered within 4 s plus its size at 100 KB/s. Sent whole, a sequencer's own batch is ordered at once. In slices, on a slower link, it expired first, and **was never applied**.
+The scenario that shows this had been moved to the release without slices, where it passed. A second reader ran it on both. A peer that cannot finish in time is now given up after a second, and gets the whole.
 
 ## More than the links carry
 
@@ -44,4 +49,5 @@ A batch now keeps its room while its group serves and it can still be applied: 3
 
 - A replica that catches up, a snapshot, and a request that a node passes to another still travel whole.
 - Two batches of 1 MB take those links over 4 s, which is as long as a node lets a call wait. The second then gets 504, and its retry the result.
+- The cost of slices to a bulk load on fast links has not been timed on a quiet machine.
 - A hedged batch is copied again from the second node.
