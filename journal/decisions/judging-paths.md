@@ -48,7 +48,7 @@ A node never judges itself, so it missed a step of the patience that grows when 
 ## Results
 
 The first version, at full load on a quiet machine, gave 200 ms under loss, 122 with a slow CPU, 2,361 on a narrow link, and 196 and later 1,387 with a slow disk. The judge and the shorter timeout were not timed apart.
-The later changes have no valid figure at full load: that machine's host then stole a quarter of its time. A slow disk's late waits hit all groups alike, which suggests the journal of the file system that the nodes share. That is not shown.
+The later changes have no valid figure at full load: that machine's host then made its cores wait, and normal waits passed 2 s. On overloaded machines, where the habit raises the limit, `slow-link` took 2,193 and 2,945 ms. A slow disk's late waits hit all groups alike, which suggests the journal of the file system that the nodes share. That is not shown.
 
 With 2% loss on all links, three losses in a row now and then make one follower find the sequencer slow. No majority did in 30 s.
 

@@ -49,5 +49,5 @@ A batch now keeps its room while its group serves and it can still be applied: 3
 
 - A replica that catches up, a snapshot, and a request that a node passes to another still travel whole.
 - Two batches of 1 MB take those links over 4 s, which is as long as a node lets a call wait. The second then gets 504, and its retry the result.
-- The cost of slices to a bulk load on fast links has not been timed on a quiet machine.
+- Slices cost a bulk load on fast links something. Side by side on a machine with three times as much work as cores, it ran at 20,500 and 25,500 tasks a second, against 24,800 and 29,900 without. It has not been timed on a quiet one.
 - A hedged batch is copied again from the second node.
