@@ -195,6 +195,7 @@ Start with [the flush](decisions/flush-and-primary-partition.md), [operation IDs
 - [The figures of release 0.3.0](measurements/release-figures.md)
 - [The figures of releases 0.1.0 and 0.2.0](measurements/earlier-releases-figures.md)
 - [The first version](measurements/first-version.md)
+- [The new engine beside 0.4.0](measurements/the-new-engine.md)
 - [Throughput, cost and disk, as measured before 0.2.0](measurements/measured-performance.md)
 - [What the fixes of 0.4.0 cost](measurements/cost-of-the-fixes.md)
 - [Where the time goes](measurements/where-the-time-goes.md)

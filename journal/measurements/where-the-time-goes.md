@@ -55,3 +55,39 @@ The shares are each the middle one of five servers, so they need not add up to 1
 **What follows.** The servers mostly compute, and most of that is applying, so each operation must cost less. The tail is a slower machine that keeps its roles, so they must move and stay moved. Neither the disks nor the links were near their limits.
 
 A second run at the peak met a low disk for 36 s, in which enqueues waited for up to 14 s. It is left out of the table. Room for finishing, at about 560 bytes a task, is six times what these tasks take, and is what bounds the backlog on a small disk.
+
+## With the new engine
+
+At `a476efcd`, and then the build above, once each on the same ten new machines and under the newer driver. The backlog was 20 million, so that no disk ran low, and the limit for loading is 12 s. Every answer was right.
+A cell has the old build's figure, then the new one's.
+
+| | loading 20 million | the peak, 30,000 a second | saturation |
+|---|---|---|---|
+| Took | 122 s; **99 s**, 8 times the limit | A claim: 17 ms; **17 ms**, 4 times the limit | 143,000; **136,000 a second**, a third of the limit |
+| Half of the load machines; four of five; the last | 64, 72 and 122 s; 70, 83 and 99 s | | |
+| A claim's median, on the middle load machine | | 17; 17 ms | 170; 184 ms |
+| Its slowest 1%, on the middle one | | 85; 58 ms | 1,172; 947 ms |
+| The same, on the worst one | | 137; 75 ms | 1,324; 2,695 ms |
+| The middle server's eight cores: computing in the node | 35%; 43% | 20%; 19% | 62%; 60% |
+| Its kernel, sending and receiving for the node | 2%; 2% | 4%; 4% | 4%; 4% |
+| Its kernel, for the disk and the rest | 6%; 8% | 3%; 3% | 6%; 5% |
+| Taken by the host: the middle server, and the worst | 7 and 37%; 6 and 11% | 18 and 25%; 23 and 33% | 4 and 12%; 6 and 11% |
+| Idle | 41%; 29% | 38%; 33% | 12%; 12% |
+| Its disk was busy for | 23%; 23% | 26%; 28% | 14%; 15% |
+| Its apply threads, in cores | 1.2; 1.3 | 0.89; 0.79 | 2.6; 2.4 |
+| CPU of an operation, over five nodes | | 349; 346 µs | 198; 203 µs |
+| The largest node, GiB | 2.3; 2.6 | 2.5; 2.8 | 3.7; 3.6 |
+| View changes | | 28; 63 | 6; 1 |
+
+**At this size the new engine shows no gain, but for loading.** One run each cannot resolve much here. The old build saturated at 78,000 on the first machines and at 143,000 on these, and within this hour one guest did the same work on 1.3 cores and on 2.1.
+But a gain like that [on one machine](the-new-engine.md) would probably have shown.
+
+**Why the last were last.** Loading ends with the busiest zone, as before. At the peak the hosts took a quarter to a third of three servers' cores. The new judge found one of them slow, and tried it again as it should, which is most of the 63 view changes.
+At saturation the last was the busiest group's node, in which a request spent 551 ms, against 134 to 190 elsewhere.
+
+## What stands in the way
+
+The servers compute: at saturation five threads of each wait for a core, while the disks are 15% busy. Of a node's 5.5 cores, applying has 2.4, the collector 0.9, clients 0.8, the store 0.9 and ordering 0.3.
+
+Applying so takes 18 µs of an operation on each node, where a small backlog on one machine takes 5. The new engine shortened the path of a task that is hot. With a deep backlog, three queues a zone and 40,000 sessions, little is hot.
+A profile of the old build at the peak, in part beside a low disk, gave 13% of a node to looking ids and locks up ahead, and 7% to the collector. Neither has been rebuilt. So the next work should be timed on this shape, not on a small backlog.
