@@ -61,6 +61,8 @@ Here a random node was stopped about five times a second, for an exponential tim
 
 The simulator's `nodesThatAllStallByTurnsAreSoonLeftAlone` fails without the habit alone. With nodes 40 ms apart, 100 s at 4,000 a second had no takeover.
 
+On a quiet machine, in one trial each with 200,000 tasks, the final judge gave 1,066 ms for `slow-link` in the first 5 s and 52 after. `slow-disk` gave 271 and 327. Both miss the target of 250, and neither was traced.
+
 ## Tests
 
 `PathScenariosTest` has each rule, with a stream of small writes. The simulator works the echoes out from its links' queues and sends no probes, which would double its events. It now also models TCP's repairs.

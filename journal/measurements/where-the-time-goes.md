@@ -79,10 +79,10 @@ A cell has the old build's figure, then the new one's.
 | The largest node, GiB | 2.3; 2.6 | 2.5; 2.8 | 3.7; 3.6 |
 | View changes | | 28; 63 | 6; 1 |
 
-**At this size the new engine shows no gain, but for loading.** One run each cannot resolve much here. The old build saturated at 78,000 on the first machines and at 143,000 on these, and within this hour one guest did the same work on 1.3 cores and on 2.1.
+**At this size the new engine shows no gain, but for loading.** One run each cannot resolve much here. The old build saturated at 78,000 on the first machines and at 143,000 on these, and at the peak one guest took 1.3 cores with the old build and 2.1 with the new, while the other four took less with the new.
 But a gain like that [on one machine](the-new-engine.md) would probably have shown.
 
-**Why the last were last.** Loading ends with the busiest zone, as before. At the peak the hosts took a quarter to a third of three servers' cores. The new judge found one of them slow, and tried it again as it should, which is most of the 63 view changes.
+**Why the last were last.** Loading ends with the busiest zone, as before. At the peak the hosts took a quarter to a third of three servers' cores. The new judge found one of them slow, and later tried it again, which is probably most of the 63 view changes.
 At saturation the last was the busiest group's node, in which a request spent 551 ms, against 134 to 190 elsewhere.
 
 ## What stands in the way
