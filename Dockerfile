@@ -1,4 +1,4 @@
-# docs/operations.md says how to run this image.
+# docs/operating/operations.md says how to run this image.
 FROM maven:3.9-eclipse-temurin-25 AS build
 COPY . /src
 RUN mvn --batch-mode --quiet --file /src/pom.xml --projects dist --also-make -Dquick -Dmaven.test.skip package \

@@ -56,5 +56,5 @@ class AlertsTest(unittest.TestCase):
 
     def test_each_alert_has_a_unit_test_and_a_remedy(self) -> None:
         alerts = {rule["alert"] for rule in RULES if "alert" in rule}
-        for file in ("monitoring/alerts.test.yml", "docs/monitoring.md"):
+        for file in ("monitoring/alerts.test.yml", "docs/operating/monitoring.md"):
             self.assertEqual(set(re.findall(r"Viewq[A-Z]\w+", (ROOT / file).read_text())), alerts)

@@ -65,7 +65,7 @@ class DocsTest(unittest.TestCase):
             self.assertRegex(output, rf"\A{re.escape(printed).replace('…', '.+')}\Z", command)
 
     def test_the_curl_walkthrough(self) -> None:
-        self.replay("".join(self.examples(DOCS / "curl.md", "console")))
+        self.replay("".join(self.examples(DOCS / "guide/curl.md", "console")))
 
     def test_a_wrong_transcript_is_noticed(self) -> None:
         with self.assertRaises(AssertionError):
@@ -80,7 +80,7 @@ class DocsTest(unittest.TestCase):
 
     def test_the_command_line_page(self) -> None:
         """A claim's token differs from run to run."""
-        transcript = examples(DOCS / "cli.md", "console")[0].replace("wh07", "cli")
+        transcript = examples(DOCS / "reference/cli.md", "console")[0].replace("wh07", "cli")
         before, completion, after = re.split(r"(\$ viewq complete .* )\d+", transcript)
         self.replay(re.sub(r"(?m)^(order-1  )\d+ +", r"\1…", before))
         held = json.loads(self.run_shell("viewq worker cli robot-12 --json"))["held"]
@@ -88,7 +88,7 @@ class DocsTest(unittest.TestCase):
 
     def test_the_import_page(self) -> None:
         """Its zones get other names of the same length, so that the table keeps its widths."""
-        transcript = self.examples(DOCS / "import.md", "console")[0].replace("wh0", "im0")
+        transcript = self.examples(DOCS / "operating/import.md", "console")[0].replace("wh0", "im0")
         (self.scratch / "orders.csv").write_text(transcript.split("$ ")[1].partition("\n")[2])
         self.replay(transcript)
 
@@ -117,7 +117,7 @@ class DocsTest(unittest.TestCase):
         self.assertEqual(self.run_here(sys.executable, "-c", program), "picking A-17\n")
 
     def test_the_workers_page(self) -> None:
-        (program,) = self.examples(DOCS / "workers.md", "python")
+        (program,) = self.examples(DOCS / "guide/workers.md", "python")
         self.assertEqual(self.run_here(sys.executable, "-c", program), "driving to A-17\n")
 
     def test_the_java_client_page(self) -> None:
@@ -134,7 +134,7 @@ class DocsTest(unittest.TestCase):
 
     def test_the_prometheus_configuration(self) -> None:
         self.make_authority()
-        (configuration,) = self.examples(DOCS / "monitoring.md", "yaml")
+        (configuration,) = self.examples(DOCS / "operating/monitoring.md", "yaml")
         (self.scratch / "prometheus.yml").write_text(configuration)
         (self.scratch / "prometheus.token").touch()
         shutil.copy(ROOT / "monitoring/alerts.yml", self.scratch)
@@ -142,7 +142,7 @@ class DocsTest(unittest.TestCase):
 
     def test_the_security_page(self) -> None:
         """Its `init` is left to Cluster, which starts the nodes as well."""
-        script = self.examples(DOCS / "security.md", "sh")[0].partition("\n")[2]
+        script = self.examples(DOCS / "operating/security.md", "sh")[0].partition("\n")[2]
         with Cluster(1, "--secure") as site:
             (self.scratch / "site").symlink_to(site.directory)
             local = re.sub(r"10\.0\.0\.\d+:7400", site.nodes, script)

@@ -30,7 +30,7 @@ def broken_links_of(page: Path) -> list[str]:
 
 class ManualLinksTest(unittest.TestCase):
     def test_no_link_is_broken(self) -> None:
-        pages = [*ROOT.glob("*.md"), *ROOT.glob("docs/*.md"), ROOT / "journal/README.md"]
+        pages = [*ROOT.glob("*.md"), *ROOT.glob("docs/**/*.md"), ROOT / "journal/README.md"]
         broken = [f"{page.name}: {link}" for page in pages for link in broken_links_of(page)]
         self.assertEqual(broken, [])
 

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A small warehouse management system. docs/warehouse.md walks through it.
+"""A small warehouse management system. docs/guide/warehouse.md walks through it.
 
     PYTHONPATH=python examples/office.py wh07 wave morning 20
 

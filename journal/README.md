@@ -1,7 +1,7 @@
 # The journal
 
 Each entry records one design decision, measurement or bug: the problem, the options that were tried with their numbers, and why one was chosen.
-An entry describes the code as it was when the entry was written. The [manual](../docs/README.md) describes the present, and lists the [bugs that are still open](../docs/known-issues.md).
+An entry describes the code as it was when the entry was written. The [manual](../docs/README.md) describes the present, and lists the [bugs that are still open](../docs/reference/known-issues.md).
 
 [Design decisions](#design-decisions) come first, then [measurements](#measurements), then [bugs](#bugs).
 Start with [the flush](decisions/flush-and-primary-partition.md), [operation IDs](decisions/operation-ids.md) and [storage](decisions/storage.md).

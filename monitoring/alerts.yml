@@ -1,5 +1,5 @@
 # Prometheus rules for viewq. Scrape each cluster as one job whose name begins with "viewq".
-# docs/monitoring.md says what to do about each alert.
+# docs/operating/monitoring.md says what to do about each alert.
 groups:
   - name: viewq
     rules:

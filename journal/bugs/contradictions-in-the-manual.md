@@ -7,7 +7,7 @@ A model that had written none of the code listed the manual's promises, and foun
 **Fixed in the code**, each with its own entry: the retry window after reboots; requests and timers beside a job; takeovers on a bad uplink; the order of claimed tasks after a restore; the idle Python client; a successor beside a cut-off Worker;
 a new group after a missed split; revocations after a recovery; tokens after a restore; and imports with changed columns or an unclear first row.
 
-**Still among the [known issues](../../docs/known-issues.md)** until they are fixed: a saturated node, a fleet's return, a reserve that another program takes, and the expiry of a Java enqueue on a full disk.
+**Still among the [known issues](../../docs/reference/known-issues.md)** until they are fixed: a saturated node, a fleet's return, a reserve that another program takes, and the expiry of a Java enqueue on a full disk.
 
 **Reworded**, because the page was out of date or no fix is possible:
 

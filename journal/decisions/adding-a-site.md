@@ -56,4 +56,4 @@ On real processes, three nodes of 0.2.0 were upgraded and gained a site of three
 
 | limit | option | why not |
 |---|---|---|
-| A forgotten site (`NewSitesTest`, on maps alone) | Have the recovery wait for every node | The old map names none of the site's nodes, so all the nodes that it knows can have answered. It is among the [assumptions](../../docs/guarantees.md#about-operators). |
+| A forgotten site (`NewSitesTest`, on maps alone) | Have the recovery wait for every node | The old map names none of the site's nodes, so all the nodes that it knows can have answered. It is among the [assumptions](../../docs/reference/guarantees.md#about-operators). |

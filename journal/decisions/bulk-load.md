@@ -111,7 +111,7 @@ end from 1.0 to 0.26 µs, here and in the HTTP port.
 ## Claims after a load of 200 million
 
 At commit a6dd917 claims waited 65 s after such a load. `CompactionGear` was the suspect, since it put work off until the load ended.
-These are single runs of the command in `docs/performance.md`, "One replica", on one node whose table files were evicted from the page cache every
+These are single runs of the command in `docs/reference/performance.md`, "One replica", on one node whose table files were evicted from the page cache every
 two seconds. Builds and tests shared the cores during the second and third loads. The second run lasted two minutes, and the others three.
 
 | build | load, min | largest store, GiB | peak resident, GiB | p99 and longest wait of all operations |

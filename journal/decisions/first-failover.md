@@ -76,7 +76,7 @@ each 100 and waited for a core for 65. Each old node also lost 6 to 16 compiled 
 | Late answers make a fleet dial other nodes, and the handshakes delay everything further | The Java client [stays with nodes that still talk](../../docs/java-client.md#failover) |
 | A returning node's catching up crowds out the survivors' clients | It is spread over a few seconds, unless the group needs that replica |
 | A node that wakes is seconds behind, with thousands of old requests in its sockets | It passes new requests on until it has caught up. It skips the old ones that clients have abandoned, and paces the rest |
-| A stopping node has a client's only connection | The node [asks its clients to move](../../docs/architecture.md#checkpoints-and-shutdown), and serves them until they have |
+| A stopping node has a client's only connection | The node [asks its clients to move](../../docs/internals/architecture.md#checkpoints-and-shutdown), and serves them until they have |
 
 ## What is left
 

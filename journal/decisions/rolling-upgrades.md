@@ -9,7 +9,7 @@ A release cannot be changed once it is out, so 0.3.0 must already have all that 
 
 ## Design
 
-The [guide](../../docs/levels.md) has the rules. The newer release does all the adapting. The older one only has to skip the end of a longer hello, and to stop cleanly at a level that it lacks.
+The [guide](../../docs/internals/levels.md) has the rules. The newer release does all the adapting. The older one only has to skip the end of a longer hello, and to stop cleanly at a level that it lacks.
 
 | question | options | choice |
 |---|---|---|

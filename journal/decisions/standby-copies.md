@@ -2,7 +2,7 @@
 
 Topic: Backups, founding and recovery
 
-A site's groups live on its own machines, so a fire cost everything since the last backup. Now another site can keep *copies* of them: replicas without a seat, which pull stable entries across the uplink once. The site does not know who has what, and never waits. [The manual](../../docs/standby.md) has the commands, and [the measurements](../measurements/measured-standby.md) the lag.
+A site's groups live on its own machines, so a fire cost everything since the last backup. Now another site can keep *copies* of them: replicas without a seat, which pull stable entries across the uplink once. The site does not know who has what, and never waits. [The manual](../../docs/operating/standby.md) has the commands, and [the measurements](../measurements/measured-standby.md) the lag.
 
 ## The design
 

@@ -2,11 +2,11 @@
 
 These figures are of release 0.2.0 unless they say otherwise. Five nodes and the load generator shared one otherwise idle machine with
 32 cores. Every operation was synced on a majority and deduplicated, and every answer was checked. A cell lists each of three runs.
-Figures vary with the host, so [measure your own machines](../../docs/bench.md). Waits through a failure are in [Failover](../../docs/failover.md).
+Figures vary with the host, so [measure your own machines](../../docs/reference/bench.md). Waits through a failure are in [Failover](../../docs/reference/failover.md).
 
 ## At a warehouse's rate
 
-This is the [warehouse load](../../docs/bench.md#the-warehouse-load): 40,000 devices with TLS, 30,000 operations a second, and 10 million tasks.
+This is the [warehouse load](../../docs/reference/bench.md#the-warehouse-load): 40,000 devices with TLS, 30,000 operations a second, and 10 million tasks.
 
 ```sh
 ./viewq bench --load warehouse --rate 30000 --backlog 10000000 --payload 40
@@ -42,7 +42,7 @@ backlog and without TLS. The host was noisy in the first round.
 | A claim's wait there at the median, ms | 1.9; 2.2; 2.1 | 3.2; 2.9; 2.8 |
 | At the 99th percentile, ms | 6.2; 7.6; 8.6 | 6.5; 4.0; 4.0 |
 
-[`bench/compare`](../../docs/bench.md#other-benchmarks) runs this workload on Aeron, NATS JetStream, RabbitMQ and JGroups. Its
+[`bench/compare`](../../docs/reference/bench.md#other-benchmarks) runs this workload on Aeron, NATS JetStream, RabbitMQ and JGroups. Its
 [last results](measured-performance.md#beside-other-queues) are from a faster build before 0.2.0.
 
 ## A deep backlog
@@ -63,7 +63,7 @@ slowly than many: about 13,000 tasks a second in this run. A killed node was rea
 ## Failovers on five machines
 
 This run is of release 0.1.0, and has not been repeated since the store was redesigned. Five servers with 8 cores and 32 GiB served the same load from
-[five more machines](../../docs/bench.md#on-several-machines). Every 50 s the busiest sequencer's machine was cut off for 10 s. The hosts were noisy, with round trips of 3 to 8 ms.
+[five more machines](../../docs/reference/bench.md#on-several-machines). Every 50 s the busiest sequencer's machine was cut off for 10 s. The hosts were noisy, with round trips of 3 to 8 ms.
 
 | tasks | cores of each load machine | trials | longest wait, ms: median | worst |
 |---|---|---|---|---|

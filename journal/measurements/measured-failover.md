@@ -1,6 +1,6 @@
 # Failovers, stampedes and overload, as measured before 0.2.0
 
-These runs were made before the release of 0.2.0, and are kept as they were reported. [The manual](../../docs/failover.md) has the present figures.
+These runs were made before the release of 0.2.0, and are kept as they were reported. [The manual](../../docs/reference/failover.md) has the present figures.
 
 The number that matters most is the **longest wait** of any operation when the busiest sequencer's node
 fails under load: from when the operation was due, with retries, through the node's return. The aim is
@@ -8,19 +8,19 @@ under half a second with 40,000 devices. On one machine a silent node costs 252 
 On five machines with a lossy network it costs 309 ms in the median, but **6 of 20 trials passed half a second**.
 Figures that name no commit were measured at `6ff92d9` or before it, and so without [the cost of the later fixes](cost-of-the-fixes.md).
 
-![The longest wait in each 100 ms, as the busiest sequencer is cut off and returns 10 s later](../../docs/failover-one.svg)
+![The longest wait in each 100 ms, as the busiest sequencer is cut off and returns 10 s later](../../docs/reference/failover-one.svg)
 
 | part of the wait | lasts |
 |---|---|
-| Noticing a killed process | A few milliseconds; see [the manual](../../docs/failover.md#noticing-a-crash) |
-| Noticing a silent machine | 200 ms, plus an [allowance for the round trip](../../docs/group-protocol.md#failure-detection) |
+| Noticing a killed process | A few milliseconds; see [the manual](../../docs/reference/failover.md#noticing-a-crash) |
+| Noticing a silent machine | 200 ms, plus an [allowance for the round trip](../../docs/internals/group-protocol.md#failure-detection) |
 | The flush | Three or four round trips and two syncs: 11 to 105 ms in the runs below, and usually under 50 |
 | Reaching another replica | One hedge delay, at least 30 ms, for the [Java client](../../docs/java-client.md#failover). It overlaps the rest |
 
 ## On five machines
 
 Five nodes with 64 groups and TLS, each on a KVM guest with 8 AMD EPYC cores. Four more guests ran
-[`--scenario external`](../../docs/bench.md#on-several-machines): 40,000 devices and 30,000 operations a second. A node could
+[`--scenario external`](../../docs/reference/bench.md#on-several-machines): 40,000 devices and 30,000 operations a second. A node could
 open 20,000 files, so the devices shared 24,000 Java clients, with 48,000 connections. Every answer was right, and
 in the first two rows, where it was checked, no healthy member was removed.
 
@@ -108,13 +108,13 @@ The [journal](../decisions/noticing-failure.md#the-timeout) has what shorter tim
 | Compiled code that has never seen a failure is thrown away at the first | The launcher turns the compiler's speculation off, and gives it three threads. A node loads the group protocol's classes as it starts |
 | Late answers make a fleet dial other nodes, and the handshakes make all later still | The Java client [stays with nodes that talk](../../docs/java-client.md#failover) |
 | A returning node's replay crowds out the survivors' clients | It is spread over up to three seconds, unless the group needs that replica |
-| A stopping node has a client's only connection | It [asks clients to move](../../docs/architecture.md#checkpoints-and-shutdown), and serves them until they have |
+| A stopping node has a client's only connection | It [asks clients to move](../../docs/internals/architecture.md#checkpoints-and-shutdown), and serves them until they have |
 
 The [journal](../decisions/first-failover.md) has what each bought.
 
 ## Overload, waves and stampedes
 
-[Architecture](../../docs/architecture.md#overload) describes the defences. Every answer in these runs was right, and no healthy
+[Architecture](../../docs/internals/architecture.md#overload) describes the defences. Every answer in these runs was right, and no healthy
 member was removed. Stampedes are answered in time, but most targets for other devices and for overload are **not met**.
 
 The machine, the commit and the command are [as above](#on-one-machine), with TLS. A cell has a figure for each trial.

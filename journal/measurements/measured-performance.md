@@ -1,8 +1,8 @@
 # Throughput, cost and disk, as measured before 0.2.0
 
-These runs were made before the release of 0.2.0, and are kept as they were reported. [The manual](../../docs/performance.md) has the present figures.
+These runs were made before the release of 0.2.0, and are kept as they were reported. [The manual](../../docs/reference/performance.md) has the present figures.
 
-Waits through a failure are in [failover.md](../../docs/failover.md). [`viewq bench`](../../docs/bench.md) measures your own machines.
+Waits through a failure are in [failover.md](../../docs/reference/failover.md). [`viewq bench`](../../docs/reference/bench.md) measures your own machines.
 Figures that name no commit were measured at `6ff92d9` or before it, and so without [the cost of the later fixes](cost-of-the-fixes.md).
 
 ## Beside other queues
@@ -130,7 +130,7 @@ to [system calls and wake-ups](../decisions/threads.md): ten times as much an op
 
 ## A deep backlog
 
-Five virtual machines with 8 AMD EPYC cores and 32 GiB served the [warehouse load](../../docs/bench.md#the-warehouse-load) from four more, with 40,000 devices, 30,000 operations a second and
+Five virtual machines with 8 AMD EPYC cores and 32 GiB served the [warehouse load](../../docs/reference/bench.md#the-warehouse-load) from four more, with 40,000 devices, 30,000 operations a second and
 40-byte payloads. Round trips were 3 to 5 ms. With the deep backlog, the operating system could cache only 1 GiB of its 15. A cell has a figure for each of three minutes, and every answer was right.
 
 | measure | 10,000 tasks | 200 million |
@@ -145,7 +145,7 @@ Five virtual machines with 8 AMD EPYC cores and 32 GiB served the [warehouse loa
 | The store | 76 bytes a task |
 | Resident memory on a machine of 4 GiB | 1.5 GiB. That node took 5.1 cores, and its busiest groups fell behind by seconds |
 | Until a killed node is ready, under that load | 12 to 20 s, and once 109 s |
-| [Converting the store of 0.1.0](../../docs/storage.md#converting-the-store-of-010), on eight busy cores | 36 minutes |
+| [Converting the store of 0.1.0](../../docs/internals/storage.md#converting-the-store-of-010), on eight busy cores | 36 minutes |
 
 The longest waits are in the busiest zones, since one thread applies each group. The [journal](deep-backlog.md) has the runs, how they fell short of the full load, and the figures of 0.1.0.
 
@@ -179,12 +179,12 @@ The bystander's time includes the building of the shape. Waking one of the 30,00
 them all took 0.9 s. A million tasks with scattered priorities took 26 s to enqueue, against 6 s in order.
 
 A command of the command line spends its time in starting the JVM: 0.7 to 1.0 s, or 0.4 to 0.6 s after
-[`viewq warm-up`](../../docs/cli.md). With the cache and TLS it is 0.6 to 0.9 s.
+[`viewq warm-up`](../../docs/reference/cli.md). With the cache and TLS it is 0.6 to 0.9 s.
 
 ## Bulk load
 
 Five nodes and the loader shared 32 AMD EPYC cores of a KVM guest, and its one disk. A cell has a figure for each run. The nodes had just
-started, and the slowest claims come in the first seconds, before their code is compiled. These builds [paused](../../docs/architecture.md#bulk-loads)
+started, and the slowest claims come in the first seconds, before their code is compiled. These builds [paused](../../docs/internals/architecture.md#bulk-loads)
 at a lag of 10 ms, or 25 ms for HTTP, where today's does at 20.
 
 | load | tasks | tasks a second | p99 of bystanders' claims, ms |

@@ -1,9 +1,9 @@
 # Large clusters, as measured before 0.2.0
 
-These runs were made before the release of 0.2.0, and are kept as they were reported. [The manual](../../docs/scale.md) has the present figures.
+These runs were made before the release of 0.2.0, and are kept as they were reported. [The manual](../../docs/reference/scale.md) has the present figures.
 
 The design aims at 1,000 nodes of one core and 4 GiB, with 640 groups and 400,000 devices. A group's work stays
-on its five nodes, and [placement](../../docs/architecture.md#placement) gives a node eight neighbours at any size.
+on its five nodes, and [placement](../../docs/internals/architecture.md#placement) gives a node eight neighbours at any size.
 On [1,000 machines](#a-thousand-machines) it served 300,000 operations a second with every answer right, but with waits of seconds.
 Figures that name no commit were measured at `6ff92d9` or before it, and so without [the cost of the later fixes](cost-of-the-fixes.md).
 
@@ -14,7 +14,7 @@ and are no guide to speed.
 
 ### A thousand simulated nodes
 
-`scripts/simulate scale` runs [the simulator](../../docs/simulator.md) on the placement that `viewq init` makes, with five racks and two
+`scripts/simulate scale` runs [the simulator](../../docs/internals/simulator.md) on the placement that `viewq init` makes, with five racks and two
 devices for each group. One node loses power for 8 s and returns, and then its whole rack does. The run fails if any
 checker objects, or if a group with no replica on those nodes changes its view. It takes 12 minutes of one core.
 The directory is not simulated.
@@ -40,7 +40,7 @@ and measures them at rest. Here they shared 24 cores, which set the time to star
 | 100 | 48 | 26, 35 | 48, 48 | 253, 262 | 19, 24 |
 
 A node of five has only four neighbours. The nodes with most connections are those with children in
-[the map's tree](../../docs/architecture.md#the-directory).
+[the map's tree](../../docs/internals/architecture.md#the-directory).
 
 ### The map's way to many nodes
 

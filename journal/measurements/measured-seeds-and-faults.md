@@ -1,6 +1,6 @@
 # Seeds and fault runs before 0.2.0
 
-These are the long runs behind the [guarantees](../../docs/guarantees.md#evidence), as they were reported.
+These are the long runs behind the [guarantees](../../docs/reference/guarantees.md#evidence), as they were reported.
 
 | run | commit | size | outcome |
 |---|---|---|---|

@@ -2,7 +2,7 @@ package io.viewq.admin;
 
 import java.util.stream.Stream;
 
-/** How a command ended. Scripts rely on the numbers, which {@code docs/cli.md} lists. */
+/** How a command ended. Scripts rely on the numbers, which {@code docs/reference/cli.md} lists. */
 public enum ExitCode {
   OK(0),
   /** Anything that has no code of its own. */

@@ -45,7 +45,7 @@ final class ArchitectureTest {
   private static final String HOST = "io.viewq.node.host..";
   private static final String RELAY = "io.viewq.node.relay..";
 
-  /** The table in docs/architecture.md. A module may also use all that those use. */
+  /** The table in docs/internals/architecture.md. A module may also use all that those use. */
   private static final Map<String, List<String>> USES =
       Map.ofEntries(
           entry("protocol", List.of()),

@@ -246,7 +246,7 @@ final class ForgottenCommands {
         out.println("Nothing was changed.");
       } else if (done.stream().anyMatch(node -> !node.taskFiles().isEmpty())) {
         out.println(
-            "Those files, in each node's data directory, have confirmed tasks that are in no queue. See \"Tasks of a second owner\" in docs/recovery.md.");
+            "Those files, in each node's data directory, have confirmed tasks that are in no queue. See \"Tasks of a second owner\" in docs/operating/recovery.md.");
       }
     }
 

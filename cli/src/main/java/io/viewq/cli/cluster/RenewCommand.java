@@ -72,7 +72,7 @@ public final class RenewCommand implements Callable<Integer> {
     out.println("Copy them into each node's directory on its host. It uses them within seconds.");
     if (!certificates.isGiven()) {
       out.println(
-          "None outlasts the cluster's authority. This command prolongs that only in its last year; see \"Renewing\" in docs/security.md.");
+          "None outlasts the cluster's authority. This command prolongs that only in its last year; see \"Renewing\" in docs/operating/security.md.");
     }
     return ExitCode.OK.number();
   }

@@ -67,7 +67,7 @@ public final class RecoverCommand implements Callable<Integer> {
           + " again.";
   private static final String SET_ASIDE =
       "If the group that was split has been recovered to before that, its nodes keep those tasks in"
-          + " set-aside/, but none that answers lists them. Start those nodes, or see docs/moving-zones.md.";
+          + " set-aside/, but none that answers lists them. Start those nodes, or see docs/operating/moving-zones.md.";
 
   private static final String LEFT_TO_DO =
       """
@@ -260,7 +260,7 @@ public final class RecoverCommand implements Callable<Integer> {
       if (group.notReady().stream().anyMatch(it -> it.awaited() == Awaited.MENDED_PROGRAM)) {
         throw new CommandException(
             ExitCode.UNAVAILABLE,
-            "group %d has a replica that has stopped, and a recovery would go on without its log. See 'viewq status', and 'A stopped replica' in docs/recovery.md."
+            "group %d has a replica that has stopped, and a recovery would go on without its log. See 'viewq status', and 'A stopped replica' in docs/operating/recovery.md."
                 .formatted(group.group()));
       }
     }

@@ -65,7 +65,7 @@ public final class StatusCommand implements Callable<Integer> {
 
   private void warnOfTasks(String file, List<String> holders) {
     output.warn(
-        "confirmed tasks are in no queue, but in %s on %s. See \"Tasks of a second owner\" in docs/recovery.md"
+        "confirmed tasks are in no queue, but in %s on %s. See \"Tasks of a second owner\" in docs/operating/recovery.md"
             .formatted(file, String.join(", ", holders)));
   }
 

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Decides whether the replicas that answered may form a view, and on whose log. These are the
- * primary-partition rules; {@code docs/group-protocol.md} argues each of them.
+ * primary-partition rules; {@code docs/internals/group-protocol.md} argues each of them.
  *
  * <p>Any node may answer, and its log may be adopted. But only those count that have a seat in the
  * adopted log's last roster.

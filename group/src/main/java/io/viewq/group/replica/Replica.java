@@ -54,8 +54,8 @@ import org.jspecify.annotations.Nullable;
  * One node's part in one group. It owns no thread, socket, file or clock: a host feeds it events,
  * all on one thread, and calls {@link #drain} after each run of them.
  *
- * <p>This class routes the events. The rules are in the parts, and {@code docs/group-protocol.md}
- * explains them.
+ * <p>This class routes the events. The rules are in the parts, and {@code
+ * docs/internals/group-protocol.md} explains them.
  */
 public final class Replica implements Group {
   /** How often the host calls {@link #tick}. */

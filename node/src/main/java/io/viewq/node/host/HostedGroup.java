@@ -114,7 +114,9 @@ public final class HostedGroup {
   private void stop(HostContext node, ApplyFailure cause) {
     node.tap().failed(number(), cause);
     LOG.error(
-        "the replica of group {}" + HAS_STOPPED + "{}, and keeps its data; see docs/recovery.md",
+        "the replica of group {}"
+            + HAS_STOPPED
+            + "{}, and keeps its data; see docs/operating/recovery.md",
         number(),
         cause.position(),
         cause.thrown());

@@ -92,7 +92,7 @@ final class MapZones implements ZoneSource {
           lines -> tasks.accept(task -> lines.accept(ImportLines.of(task))))) {
         LOG.error(
             "since a recovery, group {} has had {} tasks in zones that belong to another group. They"
-                + " are now only in set-aside/: see \"Tasks of a second owner\" in docs/recovery.md",
+                + " are now only in set-aside/: see \"Tasks of a second owner\" in docs/operating/recovery.md",
             group,
             kind);
       }

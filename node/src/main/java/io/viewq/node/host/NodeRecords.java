@@ -78,7 +78,7 @@ record NodeRecords(HostContext node, int group) implements HostRecords {
       LOG.error(
           "a recovery found tasks of group {} from before it was split off, and they are set aside"
               + " in {}. If that group has lost all its disks, this is their last copy: see"
-              + " docs/moving-zones.md",
+              + " docs/operating/moving-zones.md",
           group,
           place);
     } else {

@@ -49,7 +49,7 @@ final class UplinkOptions {
     } catch (ChannelException e) {
       if (channel.isActive() && !HAS_WARNED.getAndSet(true)) {
         LOG.warn(
-            "the kernel does not allow BBR, so a standby is slow to catch up if the uplink loses packets; see docs/standby.md ({})",
+            "the kernel does not allow BBR, so a standby is slow to catch up if the uplink loses packets; see docs/operating/standby.md ({})",
             e.getMessage());
       }
     }

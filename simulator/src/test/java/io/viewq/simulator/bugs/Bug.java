@@ -14,7 +14,10 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
-/** One file of {@code simulator/bugs}. Its format is described in {@code docs/simulator.md}. */
+/**
+ * One file of {@code simulator/bugs}. Its format is described in {@code
+ * docs/internals/simulator.md}.
+ */
 record Bug(String name, int promise, List<Edit> edits) {
   private static final String SUFFIX = ".bug";
   private static final Pattern WHOLE =

@@ -1,4 +1,6 @@
-/** The levels by which nodes of two releases agree on their formats. See docs/levels.md. */
+/**
+ * The levels by which nodes of two releases agree on their formats. See docs/internals/levels.md.
+ */
 @NullMarked
 package io.viewq.state.levels;
 
