@@ -1391,6 +1391,7 @@ paths:
         | `acknowledge_split` | `child` |
         | `add_standby` | `site`, `host`, `mbit`, `replicas?` |
         | `remove_standby` | `site`. It deletes the copies even if they are the site's last |
+        | `switch_site` | `site`, `to`. It does not look at the standby's lag |
         | `revoke` | `tokens: [ID]` |
         | `remind` | `map`, an older one with nodes, sites, splits or revocations that a recovery has lost |
         | `adopt` | `map`. Likewise, even if recovered groups must give up zones that they have served since |
@@ -2022,7 +2023,7 @@ components:
                   added: { type: integer, format: int64, description: "The version that added it, if any did." }
                   kept_zones: { type: object, description: The group of each zone that stayed outside. }
                   last_number: { type: integer, format: int64, description: Its positions and claim tokens begin above this. }
-                  standby: { type: object, description: "Its `host`, `mbit` and `nodes`. While copies move, also the `former` nodes and the `awaited` ones." }
+                  standby: { type: object, description: "Its `host`, `mbit` and `nodes`. While copies move, also the `former` nodes and the `awaited` ones. `switching` says that the groups are moving to the former ones." }
             planned_sites:
               description: Those that have been added, and have no groups yet.
               type: array

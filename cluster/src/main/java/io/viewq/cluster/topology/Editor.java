@@ -61,6 +61,7 @@ public final class Editor {
           case MapChange.Acknowledge(int child) -> Splits.acknowledge(map, child);
           case MapChange.AddStandby standby -> Standbys.add(map, standby, cluster.replicas());
           case MapChange.RemoveStandby(var site) -> Standbys.remove(map, site);
+          case MapChange.SwitchSite change -> new Switches(cluster.replicas()).begin(map, change);
           case MapChange.Filled report -> Standbys.record(map, report);
           case MapChange.Ask() -> map;
           case MapChange.Reorder report -> reorder(map, report);
@@ -75,8 +76,9 @@ public final class Editor {
         || proposal.change() instanceof MapChange.Adopt)) {
       requireSafe(proposal, map, next);
     }
+    next = Standbys.advance(Splits.advance(newSites.advance(next)));
     return new UnfoundedGroups(cluster)
-        .replaceLeavingFounders(Standbys.advance(Splits.advance(newSites.advance(next))));
+        .replaceLeavingFounders(new Switches(cluster.replicas()).advance(next));
   }
 
   private void requireSafe(Proposal proposal, Topology map, Topology next) {
@@ -401,6 +403,9 @@ public final class Editor {
    * Plans on the pool's ring, or on a more even one if that takes so many times the moves at most.
    */
   private Topology replan(Topology map, Pool pool, double price) {
+    if (pool.groups(map).isEmpty()) {
+      return map; // Its site serves elsewhere.
+    }
     NodeRing ring = ringOf(map, pool);
     Planner asItIs = new Planner(ring, pool.groups(map), pool.isShared());
     Topology cheap = pool.withGroups(map, asItIs.plan());

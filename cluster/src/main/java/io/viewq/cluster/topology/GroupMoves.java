@@ -39,12 +39,14 @@ final class GroupMoves {
     }
   }
 
+  private final Topology map;
   private final Map<NodeId, Member> members;
   private final Set<Integer> splitting;
   private final Map<NodeId, Integer> arrivals = new HashMap<>();
   private final Map<NodeId, Integer> movingGroups = new HashMap<>();
 
   private GroupMoves(Topology map) {
+    this.map = map;
     members = map.nodes().stream().collect(toMap(Member::node, member -> member));
     // A split whose copies do not fit may end only once its group has moved to larger disks.
     splitting =
@@ -86,8 +88,10 @@ final class GroupMoves {
                 comparing(number -> groups.get(number).replicas().stream().allMatch(this::stays)))
             .toList();
     for (int number : idle) {
-      groups.set(number, step(groups.get(number)));
-      count(groups.get(number));
+      if (groups.get(number).movesLeft() == 0 || !Switches.awaitsTurn(map, groups, number)) {
+        groups.set(number, step(groups.get(number)));
+        count(groups.get(number));
+      }
     }
     return groups;
   }

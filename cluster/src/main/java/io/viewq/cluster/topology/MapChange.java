@@ -115,6 +115,10 @@ public sealed interface MapChange {
   @JsonTypeName("remove_standby")
   record RemoveStandby(String site) implements MapChange {}
 
+  /** Moves the site's groups to its standby's host. Where they were becomes the standby. */
+  @JsonTypeName("switch_site")
+  record SwitchSite(String site, String to) implements MapChange {}
+
   /** Has every node refuse the tokens with these ids. */
   @JsonTypeName("revoke")
   record Revoke(List<String> tokens) implements MapChange {}

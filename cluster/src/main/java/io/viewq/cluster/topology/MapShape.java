@@ -47,6 +47,8 @@ final class MapShape {
     List<NodeId> ring = site.ring();
     return site.groups() == cluster.groupsOfASite()
         && site.added() >= 0
+        && (site.servesAt().isEmpty()
+            || map.site(site.servesAt()).filter(it -> !it.isRemoved()).isPresent())
         && (site.standby() == null || isWhole(site.standby()))
         && (site.isRemoved() || ring.size() >= cluster.replicas())
         && isDistinct(ring)

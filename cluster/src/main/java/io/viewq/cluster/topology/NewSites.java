@@ -156,6 +156,7 @@ record NewSites(ClusterConfig cluster) {
                 site.lastNumber(),
                 /* learnedBack= */ 0,
                 null,
+                /* servesAt= */ "",
                 null));
   }
 

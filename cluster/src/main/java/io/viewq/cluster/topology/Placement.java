@@ -188,6 +188,11 @@ public record Placement(
     return wishing(replicas().subList(0, target.size()));
   }
 
+  /** Calls off a step to a node outside the target, which may be full or dead. */
+  Placement withoutStrayStep() {
+    return target.containsAll(arriving()) ? this : calledOff();
+  }
+
   Placement recording(Lineup lineup) {
     Wish heeded = lineup.wish();
     Assignment merged = assignment.merge(new Assignment(heeded, lineup));

@@ -11,9 +11,10 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * One ring of a map, with the groups that are placed on it. Each site is a pool. The shared pool
- * has all nodes, the shared groups and the directory, and treats each site as one rack, so that its
- * groups' replicas are spread over the sites.
+ * One ring of a map, with the groups that are placed on it. Each site is a pool, which has the
+ * groups of all sites that serve there. The shared pool has all nodes, the shared groups and the
+ * directory, and treats each site as one rack, so that its groups' replicas are spread over the
+ * sites.
  *
  * <p>If some nodes have no site, as in a cluster that was created without any, the shared pool has
  * only those. Its zones are then one warehouse's, whose writes must not begin to wait for another.
@@ -30,7 +31,9 @@ record Pool(String site) {
 
   /** Returns the pool of the groups that are meant for that site. */
   static Pool hosting(Topology map, String site) {
-    return map.site(site).filter(Site::isRemoved).isPresent() ? SHARED : new Pool(site);
+    return map.site(site)
+        .map(it -> it.isRemoved() ? SHARED : new Pool(it.place()))
+        .orElse(new Pool(site));
   }
 
   /** Returns the pools on whose rings the node belongs, its site's first. */
@@ -91,20 +94,30 @@ record Pool(String site) {
   }
 
   private List<Integer> numbers(Topology map) {
-    int first = isShared() ? 0 : siteIn(map).firstGroup();
-    int count = isShared() ? map.directory() : siteIn(map).groups();
-    List<Integer> numbers = new ArrayList<>(IntStream.range(first, first + count).boxed().toList());
-    map.sites().stream()
-        .filter(it -> isShared() && it.isRemoved())
-        .flatMapToInt(it -> IntStream.range(it.firstGroup(), it.firstGroup() + it.groups()))
-        .forEach(numbers::add);
-    map.splits().stream()
-        .filter(split -> equals(hosting(map, split.site())) && !split.isCalledOff())
-        .forEach(split -> numbers.add(split.child()));
+    List<Integer> numbers = new ArrayList<>(numbersOf(map, name -> equals(hosting(map, name))));
     if (isShared() && map.directory() >= 0) {
       numbers.add(map.directory());
     }
     return numbers;
+  }
+
+  /** Returns the groups that are meant for that site, with those that are reserved for a split. */
+  static List<Integer> numbersOf(Topology map, String site) {
+    return numbersOf(map, site::equals);
+  }
+
+  private static List<Integer> numbersOf(Topology map, Predicate<String> isOfSite) {
+    return Stream.of(
+            IntStream.range(0, isOfSite.test("") ? map.directory() : 0),
+            map.sites().stream()
+                .filter(it -> isOfSite.test(it.name()))
+                .flatMapToInt(
+                    it -> IntStream.range(it.firstGroup(), it.firstGroup() + it.groups())),
+            map.splits().stream()
+                .filter(split -> isOfSite.test(split.site()) && !split.isCalledOff())
+                .mapToInt(GroupSplit::child))
+        .flatMap(IntStream::boxed)
+        .toList();
   }
 
   private Site siteIn(Topology map) {

@@ -28,7 +28,8 @@ import org.jspecify.annotations.Nullable;
  *     if its zones had gone to a newer site meanwhile. Otherwise 0
  * @param foundedBeside the {@link #innerSitesAtFounding}, if that release's taking back has changed
  *     which sites are older than this one
- * @param standby if another site keeps copies of its groups
+ * @param servesAt the other site on whose nodes its groups live, or empty. See {@link Switches}
+ * @param standby if copies of its groups are kept somewhere else than at its {@link #place}
  */
 @JsonIgnoreProperties("replaced_nodes") // That release's note of a forgotten site of this name.
 public record Site(
@@ -45,6 +46,7 @@ public record Site(
         long learnedBack,
     @JsonInclude(JsonInclude.Include.NON_NULL) @JsonSetter(nulls = Nulls.SET)
         @Nullable Map<String, Long> foundedBeside,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY) String servesAt,
     @JsonInclude(JsonInclude.Include.NON_NULL) @JsonSetter(nulls = Nulls.SET)
         @Nullable Standby standby) {
   public Site {
@@ -70,6 +72,7 @@ public record Site(
         /* lastNumber= */ 0,
         /* learnedBack= */ 0,
         null,
+        /* servesAt= */ "",
         null);
   }
 
@@ -80,6 +83,11 @@ public record Site(
   @JsonIgnore
   public boolean isRemoved() {
     return ring.isEmpty();
+  }
+
+  /** Returns the site on whose nodes its groups are to live, which is usually itself. */
+  public String place() {
+    return servesAt.isEmpty() ? name : servesAt;
   }
 
   /** Returns the version of the last word that gave it its zones. */
@@ -113,6 +121,7 @@ public record Site(
         lastNumber,
         learnedBack,
         foundedBeside,
+        servesAt,
         standby);
   }
 
@@ -127,6 +136,22 @@ public record Site(
         lastNumber,
         learnedBack,
         foundedBeside,
+        servesAt,
+        standby);
+  }
+
+  Site servingAt(String place) {
+    return new Site(
+        name,
+        firstGroup,
+        groups,
+        ring,
+        added,
+        keptZones,
+        lastNumber,
+        learnedBack,
+        foundedBeside,
+        place.equals(name) ? "" : place,
         standby);
   }
 
@@ -141,6 +166,7 @@ public record Site(
         lastNumber,
         learnedBack,
         foundedBeside,
+        servesAt,
         next);
   }
 }

@@ -69,7 +69,9 @@ record SiteChanges(ClusterConfig cluster, Editor editor) {
             "without %s, fewer than %d nodes would be left for each group's replicas; add another site first"
                 .formatted(name, cluster.replicas()));
       }
-      next = editor.replanShared(retireAll(map.with(site.withRing(List.of())), staying));
+      next =
+          editor.replanShared(
+              retireAll(map.with(site.withRing(List.of()).servingAt(name)), staying));
     }
     return reseat(next, name, next.ring(), change.abandoned()::contains);
   }
@@ -107,9 +109,17 @@ record SiteChanges(ClusterConfig cluster, Editor editor) {
   }
 
   private static void requireHostOfNone(Topology map, String host) {
+    for (Site guest : map.sites()) {
+      if (guest.servesAt().equals(host)) {
+        throw new ConfigException(
+            "%s serves at %s; run 'viewq standby switch' for that first"
+                .formatted(guest.name(), host));
+      }
+    }
     List<String> guests =
         Standbys.sitesOf(map).stream()
             .map(Site::name)
+            .filter(it -> !it.equals(host))
             .filter(it -> Standbys.of(map, it).orElseThrow().host().equals(host))
             .toList();
     if (!guests.isEmpty()) {

@@ -189,11 +189,7 @@ record Splits(ClusterConfig cluster) {
       return map;
     }
     Placement next = map.group(child).towards(placeFor(map, child, site));
-    // The step under way may be waiting for a node that is full or dead.
-    return place(
-        map.with(split.in(site)),
-        child,
-        next.target().containsAll(next.arriving()) ? next : next.calledOff());
+    return place(map.with(split.in(site)), child, next.withoutStrayStep());
   }
 
   /**

@@ -8,12 +8,15 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /**
- * Where another site, the <em>host</em>, keeps copies of a site's groups. See {@link Standbys}.
+ * Where copies of a site's groups are kept. See {@link Standbys}.
  *
+ * @param host another site, or the site itself while it serves elsewhere
  * @param mbit caps what the host pulls from the site, in megabits a second
  * @param nodes those of the host that each keep a copy of every group
- * @param former those that have been taken off, and keep their copies while any is awaited
+ * @param former those that have been taken off, and keep their copies while any is awaited, or
+ *     while it is switching
  * @param awaited those of {@code nodes} that have taken such a place, and have yet to be filled
+ * @param switching whether the groups are still moving from the host to the former keepers
  */
 public record Standby(
     String host,
@@ -22,7 +25,8 @@ public record Standby(
     @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
         List<NodeId> former,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
-        List<NodeId> awaited) {
+        List<NodeId> awaited,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean switching) {
   /** Maps of a lower level cannot hold one. */
   public static final int LEVEL = 3;
 
@@ -32,6 +36,21 @@ public record Standby(
     nodes = List.copyOf(nodes);
     former = List.copyOf(former);
     awaited = List.copyOf(awaited);
+  }
+
+  /** Makes one that is not switching. */
+  public Standby(
+      String host, int mbit, List<NodeId> nodes, List<NodeId> former, List<NodeId> awaited) {
+    this(host, mbit, nodes, former, awaited, /* switching= */ false);
+  }
+
+  Standby switchingFrom(List<NodeId> keepers) {
+    return new Standby(
+        host, mbit, nodes, Placement.without(keepers, nodes), List.of(), /* switching= */ true);
+  }
+
+  Standby switched() {
+    return new Standby(host, mbit, nodes, List.of(), List.of());
   }
 
   /** Returns all nodes that keep copies just now, in the order in which they offer to pull. */

@@ -66,11 +66,21 @@ public final class Standbys {
     if (home.equals(site) || map.splitOf(group).isEmpty()) {
       return home.equals(site);
     }
+    // Two sites may share nodes, so a seat there may be one that the group has for its own site.
+    List<String> places = Placement.without(placesOf(map, site), placesOf(map, home));
     List<NodeId> seats = map.replicasOf(group);
-    int elsewhere = countOutside(map, site, seats);
+    int elsewhere = countOutside(map, places, seats);
     boolean isOfSharedLine =
         SplitLineage.of(map, group).line().stream().anyMatch(it -> map.siteOf(it).isEmpty());
     return isOfSharedLine ? Majority.spare(elsewhere, seats.size()) < 0 : elsewhere < seats.size();
+  }
+
+  /** Returns the sites that may have seats of that one's groups. */
+  private static List<String> placesOf(Topology map, String site) {
+    return Stream.concat(
+            map.site(site).map(Site::place).stream(),
+            of(map, site).filter(Standby::switching).map(Standby::host).stream())
+        .toList();
   }
 
   /** Adds a standby, or changes its rate or its number of copies. */
@@ -85,9 +95,10 @@ public final class Standbys {
     if (map.level() < Standby.LEVEL) {
       throw new ConfigException(
           "standbys need level %d; run 'viewq cluster upgrade' first".formatted(Standby.LEVEL));
-    } else if (site.equals(host)) {
+    } else if (site.place().equals(host.name())) {
       throw new ConfigException(
-          "a standby at %s itself would be lost with it; name another site".formatted(site.name()));
+          "%s serves at %s, so a standby there would be lost with it; name another site"
+              .formatted(site.name(), host.name()));
     } else if (change.mbit() < 1 || change.mbit() > Standby.MAX_MBIT) {
       throw new ConfigException(
           "the rate must be from 1 to %d Mbit/s, not %d"
@@ -100,15 +111,25 @@ public final class Standbys {
       throw new ConfigException(
           "%s has a standby at %s, and can have only one; 'viewq standby remove %1$s' deletes that"
               .formatted(site.name(), old.host()));
-    } else if (old == null && !directoryOutlives(map, site.name())) {
+    } else if (old == null && !host.equals(site) && !directoryOutlives(map, site.place())) {
       throw new ConfigException(
           "the directory would not outlive %s, which has the majority of its replicas %s, so nothing could take that site's place; add a third site first"
-              .formatted(site.name(), map.directoryReplicas()));
+              .formatted(site.place(), map.directoryReplicas()));
+    } else if (old != null && old.switching() && replicas != old.nodes().size()) {
+      throw new ConfigException(
+          "%s is switching to %s; run 'viewq cluster wait' first"
+              .formatted(site.name(), site.place()));
     }
     Standby asked =
         old == null
             ? new Standby(host.name(), change.mbit(), List.of(), List.of(), List.of())
-            : new Standby(host.name(), change.mbit(), old.nodes(), old.former(), old.awaited());
+            : new Standby(
+                host.name(),
+                change.mbit(),
+                old.nodes(),
+                old.former(),
+                old.awaited(),
+                old.switching());
     return map.with(site.withStandby(placed(map, asked, replicas)));
   }
 
@@ -125,7 +146,13 @@ public final class Standbys {
 
   private static Standby filled(Standby standby, MapChange.Filled report) {
     List<NodeId> awaited = Placement.without(standby.awaited(), List.of(report.node()));
-    return new Standby(standby.host(), standby.mbit(), standby.nodes(), standby.former(), awaited);
+    return new Standby(
+        standby.host(),
+        standby.mbit(),
+        standby.nodes(),
+        standby.former(),
+        awaited,
+        standby.switching());
   }
 
   /** Moves copies off the nodes that are being emptied. */
@@ -146,10 +173,10 @@ public final class Standbys {
   /** Refuses a change after which the directory would be lost with a site that has a standby. */
   static void requireDirectoryAsSafe(Topology before, Topology after) {
     for (Site site : sitesOf(after)) {
-      if (directoryOutlives(before, site.name()) && !directoryOutlives(after, site.name())) {
+      if (directoryOutlives(before, site.place()) && !directoryOutlives(after, site.place())) {
         throw new ConfigException(
             "the directory would then be lost with %s, which has a standby; add nodes elsewhere first, or force the change"
-                .formatted(site.name()));
+                .formatted(site.place()));
       }
     }
   }
@@ -161,11 +188,13 @@ public final class Standbys {
 
   /** Whether no copy is moving to another node. */
   static boolean areSettled(Topology map) {
-    return sitesOf(map).stream().allMatch(it -> requireNonNull(it.standby()).former().isEmpty());
+    return sitesOf(map).stream()
+        .map(it -> requireNonNull(it.standby()))
+        .allMatch(it -> it.former().isEmpty() && !it.switching());
   }
 
   /** A node that is taken off may have the only copy, so it keeps that until its heir is filled. */
-  private static Standby placed(Topology map, Standby standby, int replicas) {
+  static Standby placed(Topology map, Standby standby, int replicas) {
     List<NodeId> ring = ringOf(map, standby.host());
     List<NodeId> nodes =
         new ArrayList<>(
@@ -186,6 +215,10 @@ public final class Standbys {
             .filter(node -> !nodes.contains(node) && map.find(node).isPresent())
             .filter(node -> !standby.awaited().contains(node))
             .toList();
+    if (standby.switching()) {
+      return new Standby(
+          standby.host(), standby.mbit(), nodes, former, List.of(), /* switching= */ true);
+    }
     return former.isEmpty() || awaited.isEmpty()
         ? new Standby(standby.host(), standby.mbit(), nodes, List.of(), List.of())
         : new Standby(standby.host(), standby.mbit(), nodes, former, awaited);
@@ -207,17 +240,17 @@ public final class Standbys {
 
   private static boolean directoryOutlives(Topology map, String site) {
     List<NodeId> seats = map.group(map.directory()).target();
-    return Majority.spare(countOutside(map, site, seats), seats.size()) >= 0;
+    return Majority.spare(countOutside(map, List.of(site), seats), seats.size()) >= 0;
   }
 
-  private static int countOutside(Topology map, String site, List<NodeId> nodes) {
+  private static int countOutside(Topology map, List<String> sites, List<NodeId> nodes) {
     return (int)
         nodes.stream()
-            .filter(node -> map.find(node).filter(it -> it.site().equals(site)).isEmpty())
+            .filter(node -> map.find(node).filter(it -> sites.contains(it.site())).isEmpty())
             .count();
   }
 
-  private static Site requireSite(Topology map, String name) {
+  static Site requireSite(Topology map, String name) {
     if (map.plannedSite(name).isPresent()) {
       throw new ConfigException(
           "site %s is still being added; start its nodes, and run 'viewq cluster wait' first"

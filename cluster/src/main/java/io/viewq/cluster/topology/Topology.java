@@ -283,8 +283,14 @@ public record Topology(
     return sites.stream().filter(site -> !site.isRemoved()).toList();
   }
 
-  /** Returns the site at which the group is to live, which is empty if it lives as a shared one. */
+  /** Returns the site that the group works for, which is empty if it lives as a shared one. */
   public String siteOf(int group) {
+    String named = namedSiteOf(group);
+    return site(named).filter(Site::isRemoved).isPresent() ? "" : named;
+  }
+
+  /** Returns the site on whose nodes the group is to live, which is empty for a shared one. */
+  public String placeOf(int group) {
     return Pool.hosting(this, namedSiteOf(group)).site();
   }
 

@@ -57,7 +57,7 @@ final class RequeueLag implements Supplier<Lag> {
    */
   private void follow(Topology map) {
     version = map.version();
-    SiteNodes site = new SiteNodes(map.siteOf(group), maps);
+    SiteNodes site = new SiteNodes(map.placeOf(group), maps);
     near =
         !map.siteOf(group).isEmpty() && map.replicasOf(group).stream().allMatch(site) ? site : null;
     ancestors.clear();

@@ -113,7 +113,8 @@ final class OtherSites {
   }
 
   private void addIfElsewhere(int group) {
-    if (zones.get().siteOf(group).filter(name -> !name.equals(site)).isPresent()) {
+    String place = map.get().placeOf(group);
+    if (!place.isEmpty() && !place.equals(site)) {
       groupsWithHolders.add(group);
     }
   }

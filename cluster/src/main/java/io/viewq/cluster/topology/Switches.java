@@ -1,0 +1,131 @@
+package io.viewq.cluster.topology;
+
+import static java.util.Objects.requireNonNull;
+
+import io.viewq.cluster.config.ConfigException;
+import io.viewq.group.NodeId;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * The directory's steps in having a site and its standby change places. The groups get there by the
+ * usual moves, onto the nodes that have their copies, and so lose nothing.
+ */
+public record Switches(int replicas) {
+  /** Whether the site's groups are on their way to where its standby was. */
+  public static boolean isUnderWay(Topology map, String site) {
+    return Standbys.of(map, site).filter(Standby::switching).isPresent();
+  }
+
+  /** Returns the site's groups that have a seat or a newcomer elsewhere than at its place. */
+  public static List<Integer> groupsToMove(Topology map, String site) {
+    return map.dataGroups()
+        .filter(group -> map.siteOf(group).equals(site))
+        .filter(group -> !isAllAt(map, map.placeOf(group), map.group(group).assignment().nodes()))
+        .boxed()
+        .toList();
+  }
+
+  /** Begins a switch, or turns one back. */
+  Topology begin(Topology map, MapChange.SwitchSite change) {
+    Site site = Standbys.requireSite(map, change.site());
+    Site to = Standbys.requireSite(map, change.to());
+    Standby standby = site.standby();
+    if (site.place().equals(to.name())) {
+      return map;
+    } else if (standby == null) {
+      throw new ConfigException(
+          "%s has no standby; run 'viewq standby add %1$s --at %s' first"
+              .formatted(site.name(), to.name()));
+    } else if (!standby.host().equals(to.name())) {
+      throw new ConfigException(
+          "%s can switch only to its standby, which is at %s"
+              .formatted(site.name(), standby.host()));
+    } else if (standby.nodes().size() < replicas) {
+      throw new ConfigException(
+          "each of a group's %d replicas must begin from a copy, and the standby keeps %d; run 'viewq standby add %s --at %s --mbit %d --replicas %1$d' first"
+              .formatted(replicas, standby.nodes().size(), site.name(), to.name(), standby.mbit()));
+    }
+    Topology swapped = swap(map, site);
+    Site next = swapped.site(site.name()).orElseThrow();
+    return swapped.with(
+        next.withStandby(requireNonNull(next.standby()).switchingFrom(standby.keepers())));
+  }
+
+  /**
+   * Has the site serve at its standby's host, and keep its standby where it has served. The groups
+   * get targets on the old keepers, and no seat changes.
+   */
+  Topology swap(Topology map, Site site) {
+    Standby old = requireNonNull(site.standby());
+    List<NodeId> heirs =
+        Stream.concat(old.nodes().stream(), map.site(old.host()).orElseThrow().ring().stream())
+            .distinct()
+            .limit(replicas)
+            .toList();
+    // Those of a switch that is turned back still have their copies.
+    List<NodeId> keepers = old.switching() ? old.former() : List.of();
+    Standby next =
+        Standbys.placed(
+            map,
+            new Standby(site.place(), old.mbit(), keepers, List.of(), List.of()),
+            old.nodes().size());
+    return plan(map.with(site.servingAt(old.host()).withStandby(next)), site.name(), heirs);
+  }
+
+  /** Ends the switches whose groups have arrived, and spreads those over all nodes there. */
+  Topology advance(Topology map) {
+    Topology next = map;
+    for (Site site : Standbys.sitesOf(map)) {
+      Standby standby = requireNonNull(site.standby());
+      if (standby.switching() && groupsToMove(map, site.name()).isEmpty()) {
+        next =
+            plan(
+                next.with(site.withStandby(standby.switched())),
+                site.name(),
+                Pool.hosting(map, site.name()).names(map));
+      }
+    }
+    return next;
+  }
+
+  /**
+   * Whether the group must wait for another of its site. One that has seats on both sides sends all
+   * its entries across the uplink, once for each far replica, and stops if that is cut at the wrong
+   * time.
+   */
+  static boolean awaitsTurn(Topology map, List<Placement> groups, int group) {
+    String site = map.siteOf(group);
+    return isUnderWay(map, site)
+        && !spansSites(map, groups.get(group))
+        && map.dataGroups()
+            .anyMatch(it -> map.siteOf(it).equals(site) && spansSites(map, groups.get(it)));
+  }
+
+  private static boolean spansSites(Topology map, Placement group) {
+    return group.assignment().nodes().stream().map(it -> siteOf(map, it)).distinct().count() > 1;
+  }
+
+  private static boolean isAllAt(Topology map, String site, List<NodeId> nodes) {
+    return nodes.stream().allMatch(node -> siteOf(map, node).equals(site));
+  }
+
+  private static String siteOf(Topology map, NodeId node) {
+    return map.find(node).map(Member::site).orElse("");
+  }
+
+  /** Spreads the site's groups over those nodes. No other group moves for that. */
+  private Topology plan(Topology map, String site, List<NodeId> nodes) {
+    List<Integer> numbers = Pool.numbersOf(map, site);
+    NodeRing ring = new NodeRing(nodes.stream().map(map::member).toList(), replicas);
+    List<Placement> planned =
+        new Planner(ring, numbers.stream().map(map::group).toList(), /* endsWithDirectory= */ false)
+            .plan();
+    List<Placement> groups = new ArrayList<>(map.groups());
+    for (int i = 0; i < numbers.size(); i++) {
+      groups.set(numbers.get(i), planned.get(i).withoutStrayStep());
+    }
+    return map.withGroups(groups);
+  }
+}
