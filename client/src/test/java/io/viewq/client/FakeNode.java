@@ -77,6 +77,8 @@ final class FakeNode {
   // How many more pings it answers. Those that it ignores are counted off too.
   final AtomicInteger pongsLeft = new AtomicInteger(Integer.MAX_VALUE);
   volatile int preamble = Framing.PREAMBLE;
+  // If not, its new connections take requests, but never look established to a client.
+  volatile boolean greets = true;
   private volatile boolean isKilled;
   private final ServerSocket listener;
   private final Consumer<Received> script;
@@ -141,7 +143,9 @@ final class FakeNode {
     try (socket;
         var in = new DataInputStream(new BufferedInputStream(socket.getInputStream()))) {
       socket.setTcpNoDelay(true);
-      send(socket, ByteBuffer.allocate(4).putInt(preamble).array());
+      if (greets) {
+        send(socket, ByteBuffer.allocate(4).putInt(preamble).array());
+      }
       boolean greeted = in.readInt() == Framing.PREAMBLE;
       while (greeted && !isKilled) {
         Request request = Request.parseFrom(in.readNBytes(in.readInt()));

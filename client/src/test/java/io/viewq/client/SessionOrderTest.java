@@ -45,6 +45,24 @@ class SessionOrderTest extends ScriptedTest {
   }
 
   @Test
+  void allAreResentToOneNodeThoughItHasYetToGreet() throws Exception {
+    for (FakeNode standby : List.of(cluster.node(2), cluster.node(3))) {
+      standby.greets = false;
+      standby.silent = true;
+    }
+    Session session = open(cluster.client());
+    var _ = session.cancel("a").start();
+    var _ = session.cancel("b").start();
+    Received first = expect(1, 0);
+    expect(2, 1).refuse(ErrorCode.OUT_OF_ORDER);
+
+    first.refuse(ErrorCode.DISK_FULL);
+
+    Received again = expect(1, 0);
+    assertThat(expect(2, 1).socket()).isSameAs(again.socket());
+  }
+
+  @Test
   void anInvalidPredecessorIsSkipped() throws Exception {
     Session session = open(cluster.client());
     for (String task : List.of("a", "", "c")) {

@@ -5,6 +5,7 @@ import io.viewq.client.io.EventLoop;
 import io.viewq.protocol.Requests;
 import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.protocol.wire.Failure;
+import java.util.Objects;
 import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -75,7 +76,10 @@ final class Sender {
 
   private void send(Exchange exchange, @Nullable Link chosen) {
     Exchange next = exchange;
-    while (sendOne(next, chosen) && next.successor != null && next.successor.state == State.HELD) {
+    Link link = chosen;
+    while (sendOne(next, link) && next.successor != null && next.successor.state == State.HELD) {
+      // On another connection it could arrive first, and would only be refused.
+      link = Objects.requireNonNull(next.copy).link;
       next = next.successor;
     }
   }
