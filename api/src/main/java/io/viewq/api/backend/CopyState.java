@@ -18,6 +18,9 @@ public record CopyState(
     boolean isCopying,
     String obstacle) {
 
+  /** The obstacle of a copy that a promotion has left behind. */
+  public static final String KEPT = "it keeps the old data until 'viewq standby discard'";
+
   /** Returns it as it stands that much later, if nothing has happened. */
   public CopyState after(long millis) {
     return new CopyState(site, group, position, lagMillis + millis, isWhole, isCopying, obstacle);

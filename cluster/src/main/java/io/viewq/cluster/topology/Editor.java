@@ -62,6 +62,10 @@ public final class Editor {
           case MapChange.AddStandby standby -> Standbys.add(map, standby, cluster.replicas());
           case MapChange.RemoveStandby(var site) -> Standbys.remove(map, site);
           case MapChange.SwitchSite change -> new Switches(cluster.replicas()).begin(map, change);
+          case MapChange.Promote change -> new Promotions(cluster.replicas()).promote(map, change);
+          case MapChange.VouchForFence word -> Fences.vouch(map, word);
+          case MapChange.Fenced report -> Fences.record(map, report, cluster.replicas());
+          case MapChange.Kept report -> Fences.record(map, report);
           case MapChange.Filled report -> Standbys.record(map, report);
           case MapChange.Ask() -> map;
           case MapChange.Reorder report -> reorder(map, report);
@@ -84,6 +88,7 @@ public final class Editor {
   private void requireSafe(Proposal proposal, Topology map, Topology next) {
     SiteChanges.requireLevel(proposal, map, next);
     DirectoryRecovery.requireNoNewGroups(map, next);
+    Fences.requireRespected(map, next);
     if (!next.nodes().equals(map.nodes())) {
       requireMajoritiesCanRun(map, next);
     }

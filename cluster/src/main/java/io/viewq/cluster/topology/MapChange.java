@@ -11,6 +11,7 @@ import io.viewq.group.NodeId;
 import io.viewq.state.levels.Program;
 import io.viewq.state.zones.ZoneHandover;
 import java.util.List;
+import java.util.Map;
 
 /** What may be asked of the directory. Repeating one does no more than asking once. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "action")
@@ -119,6 +120,30 @@ public sealed interface MapChange {
   @JsonTypeName("switch_site")
   record SwitchSite(String site, String to) implements MapChange {}
 
+  /**
+   * Takes the site's groups from a place that is lost, and gives them to the other that has their
+   * data. See {@link Promotions}.
+   *
+   * @param seen the version of the map that the proposer went by, so that two who disagree do not
+   *     undo each other's promotion. 0 skips that check
+   * @param absent the nodes there that do not answer
+   * @param completeAtMs see {@link Fence.Group#completeAtMillis}, by group
+   */
+  @JsonTypeName("promote")
+  record Promote(
+      String site,
+      String to,
+      @JsonSetter(nulls = Nulls.AS_EMPTY) long seen,
+      @JsonSetter(nulls = Nulls.AS_EMPTY) List<NodeId> absent,
+      @JsonSetter(nulls = Nulls.AS_EMPTY) Map<Integer, Long> completeAtMs)
+      implements MapChange {}
+
+  /**
+   * An operator's word that the old nodes of the site's fences, up to that version, are stopped.
+   */
+  @JsonTypeName("vouch_for_fence")
+  record VouchForFence(String site, long version) implements MapChange {}
+
   /** Has every node refuse the tokens with these ids. */
   @JsonTypeName("revoke")
   record Revoke(List<String> tokens) implements MapChange {}
@@ -195,6 +220,18 @@ public sealed interface MapChange {
   /** A node that the site's {@link Standby} awaits has had all that the other copies had. */
   @JsonTypeName("filled")
   record Filled(String site, NodeId node) implements Report {}
+
+  /**
+   * A node takes no part in the old era of the site's fence with that version.
+   *
+   * @param seen the version of the map on its disk
+   */
+  @JsonTypeName("fenced")
+  record Fenced(String site, long fence, NodeId node, long process, long seen) implements Report {}
+
+  /** A group has begun the era that follows that fence, after that position. */
+  @JsonTypeName("kept")
+  record Kept(String site, long fence, int group, long position) implements Report {}
 
   /** A replica keeps finding no room for its copy, in the split that began with that version. */
   @JsonTypeName("no_room")

@@ -157,7 +157,8 @@ record NewSites(ClusterConfig cluster) {
                 /* learnedBack= */ 0,
                 null,
                 /* servesAt= */ "",
-                null));
+                null,
+                List.of()));
   }
 
   private static boolean isAwaited(Topology map, MapChange.Ceded report) {

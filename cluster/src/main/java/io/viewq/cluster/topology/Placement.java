@@ -44,6 +44,12 @@ public record Placement(
    */
   static final Placement VACANT = at(List.of(new NodeId(999_999_999))).asFounded();
 
+  /**
+   * An old side that still runs goes on counting tokens and sessions. Each era begins a million
+   * numbers above the last, so it needs days to pass this many.
+   */
+  private static final int ERAS_AHEAD_OF_OLD_SIDE = 3_600;
+
   public Placement {
     target = List.copyOf(target);
     secondOwners = List.copyOf(secondOwners);
@@ -149,7 +155,7 @@ public record Placement(
         /* founded= */ true,
         grant,
         secondOwners,
-        Math.max(leastEra, era + 1));
+        Math.max(leastEra, era + ERAS_AHEAD_OF_OLD_SIDE));
   }
 
   Placement withGrant(EraGrant newGrant) {

@@ -30,6 +30,7 @@ import org.jspecify.annotations.Nullable;
  *     which sites are older than this one
  * @param servesAt the other site on whose nodes its groups live, or empty. See {@link Switches}
  * @param standby if copies of its groups are kept somewhere else than at its {@link #place}
+ * @param fences the old eras that may still serve, or whose data is kept, oldest first
  */
 @JsonIgnoreProperties("replaced_nodes") // That release's note of a forgotten site of this name.
 public record Site(
@@ -48,8 +49,11 @@ public record Site(
         @Nullable Map<String, Long> foundedBeside,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY) String servesAt,
     @JsonInclude(JsonInclude.Include.NON_NULL) @JsonSetter(nulls = Nulls.SET)
-        @Nullable Standby standby) {
+        @Nullable Standby standby,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        List<Fence> fences) {
   public Site {
+    fences = List.copyOf(fences);
 
     ring = List.copyOf(ring);
     keptZones = Collections.unmodifiableMap(new TreeMap<>(keptZones));
@@ -73,7 +77,8 @@ public record Site(
         /* learnedBack= */ 0,
         null,
         /* servesAt= */ "",
-        null);
+        null,
+        List.of());
   }
 
   /**
@@ -122,7 +127,8 @@ public record Site(
         learnedBack,
         foundedBeside,
         servesAt,
-        standby);
+        standby,
+        fences);
   }
 
   Site keeping(Map<String, Integer> zones) {
@@ -137,7 +143,8 @@ public record Site(
         learnedBack,
         foundedBeside,
         servesAt,
-        standby);
+        standby,
+        fences);
   }
 
   Site servingAt(String place) {
@@ -152,7 +159,8 @@ public record Site(
         learnedBack,
         foundedBeside,
         place.equals(name) ? "" : place,
-        standby);
+        standby,
+        fences);
   }
 
   Site withStandby(@Nullable Standby next) {
@@ -167,6 +175,23 @@ public record Site(
         learnedBack,
         foundedBeside,
         servesAt,
+        next,
+        fences);
+  }
+
+  Site withFences(List<Fence> next) {
+    return new Site(
+        name,
+        firstGroup,
+        groups,
+        ring,
+        added,
+        keptZones,
+        lastNumber,
+        learnedBack,
+        foundedBeside,
+        servesAt,
+        standby,
         next);
   }
 }

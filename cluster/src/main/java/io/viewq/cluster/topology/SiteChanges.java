@@ -58,6 +58,7 @@ record SiteChanges(ClusterConfig cluster, Editor editor) {
     Site site = require(map, name);
     Topology next = map;
     if (!site.isRemoved()) {
+      Fences.requireNoOldData(map, name);
       requireHostOfNone(map, name);
       if (site.standby() != null && !change.abandoned().isEmpty()) {
         throw new ConfigException(
@@ -104,7 +105,8 @@ record SiteChanges(ClusterConfig cluster, Editor editor) {
             .filter(member -> member.state() == State.LEAVING)
             .map(Member::node)
             .toList();
-    return new Reseating(lost, heirs, cluster.replicas())
+    return new Reseating(
+            site, map.site(site).orElseThrow().place(), lost, heirs, cluster.replicas())
         .apply(map, map.dataGroups().filter(isAbandoned).boxed().toList());
   }
 

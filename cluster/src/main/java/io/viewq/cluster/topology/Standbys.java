@@ -29,6 +29,11 @@ public final class Standbys {
     return map.sites().stream().filter(site -> site.standby() != null).toList();
   }
 
+  /** Leaves out those whose keepers hold old data instead, since a promotion. */
+  public static List<Site> fedSitesOf(Topology map) {
+    return sitesOf(map).stream().filter(site -> !Fences.keepsOldData(map, site.name())).toList();
+  }
+
   public static Optional<Standby> of(Topology map, String site) {
     return map.site(site).map(Site::standby);
   }
@@ -51,7 +56,7 @@ public final class Standbys {
   }
 
   private static Stream<String> sitesKeptBy(Topology map, NodeId node) {
-    return sitesOf(map).stream()
+    return fedSitesOf(map).stream()
         .filter(site -> requireNonNull(site.standby()).keepers().contains(node))
         .map(Site::name);
   }
@@ -134,6 +139,7 @@ public final class Standbys {
   }
 
   static Topology remove(Topology map, String name) {
+    Fences.requireNoOldData(map, name);
     return map.with(requireSite(map, name).withStandby(null));
   }
 

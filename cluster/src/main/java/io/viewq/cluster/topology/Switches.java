@@ -34,7 +34,9 @@ public record Switches(int replicas) {
     Standby standby = site.standby();
     if (site.place().equals(to.name())) {
       return map;
-    } else if (standby == null) {
+    }
+    Fences.requireNoOldData(map, site.name());
+    if (standby == null) {
       throw new ConfigException(
           "%s has no standby; run 'viewq standby add %1$s --at %s' first"
               .formatted(site.name(), to.name()));

@@ -47,6 +47,13 @@ public final class Copy implements Group {
   public record Surroundings(
       Clock clock, Journal journal, Executor thread, EntryMemory memory, Tuning tuning) {}
 
+  /**
+   * Makes a copy of a replica that has stopped. See {@link Fenced}.
+   *
+   * @param stable the last entry that the replica knew to be stable
+   */
+  public record FromReplica(long version, long authority, Mark stable) {}
+
   private final Clock clock;
   private final Executor thread;
   private final Tuning tuning;
@@ -61,12 +68,14 @@ public final class Copy implements Group {
 
   private OptionalLong savedCompleteAtMillis;
   private long savedAtMillis;
+  private Optional<FromReplica> fromReplica;
+  private Optional<Fenced> fenced;
   private boolean isFaulty;
   private boolean isInstalling;
   private boolean isClosed;
 
   /**
-   * Recovers from the journal, which must be a copy's or empty.
+   * Recovers from the journal, which must be a copy's or empty, unless it is {@code fromReplica}.
    *
    * @param saved where the application's state stands
    * @param completeAtMillis what {@link #completeAtMillis} begins with, if the journal is empty
@@ -75,19 +84,24 @@ public final class Copy implements Group {
       Surroundings world,
       Application application,
       Checkpoint saved,
-      OptionalLong completeAtMillis) {
+      OptionalLong completeAtMillis,
+      Optional<FromReplica> fromReplica,
+      long firstPosition) {
+    this.fromReplica = fromReplica;
     this.clock = world.clock();
     this.thread = world.thread();
     this.tuning = world.tuning();
     this.journal = new DeliveringJournal(world.journal());
     this.application = application;
     Invariant.check(
-        journal.recoveredState().isEmpty() || isKeptIn(journal),
+        journal.recoveredState().isEmpty() || isKeptIn(journal) || fromReplica.isPresent(),
         "a copy would take over a replica's journal");
     memory = MemoryAccounts.open(world.memory(), () -> thread.execute(this::deliver));
     log = new GroupLog(journal, tuning, memory.tail(), saved);
-    log.stabilize(log.last());
-    // It begins from a snapshot or a fork, so it never delivers a group's first entry.
+    log.stabilize(
+        fromReplica
+            .map(it -> log.outline().holds(it.stable()) ? it.stable().index() : 0)
+            .orElse(log.last()));
     deliverer =
         new Deliverer(
             log,
@@ -97,7 +111,7 @@ public final class Copy implements Group {
             application,
             _ -> false,
             saved,
-            /* firstPosition= */ 1);
+            firstPosition);
 
     Optional<CopyRecord> found = CopyRecord.of(journal);
     long wallLeadMillis = clock.wallMillis() - clock.monotonicMillis();
@@ -110,6 +124,7 @@ public final class Copy implements Group {
         new Completeness(
             savedCompleteAtMillis.stream().filter(it -> it <= clock.monotonicMillis()).findAny());
     isFaulty = found.filter(CopyRecord::isFaulty).isPresent();
+    fenced = found.flatMap(CopyRecord::fenced);
     save();
     thread.execute(this::deliver);
   }
@@ -152,6 +167,16 @@ public final class Copy implements Group {
     return isFaulty;
   }
 
+  /** Whether it was a replica. */
+  public boolean isFenced() {
+    return fromReplica.isPresent() || fenced.isPresent();
+  }
+
+  /** Is present from a moment after it {@link #isFenced}, once that is in its journal. */
+  public Optional<Fenced> fenced() {
+    return fenced;
+  }
+
   /** Whether the disk and the application have dealt with enough of what it was given. */
   public boolean hasRoomForEntries() {
     return log.synced() == log.last()
@@ -161,7 +186,7 @@ public final class Copy implements Group {
 
   /** Returns what another copy may take, unless that is nothing. */
   public Optional<CopySource> asSource() {
-    if (isEmpty() || isFaulty || isInstalling || isClosed) {
+    if (!takesEntries()) {
       return Optional.empty();
     }
     Optional<CopySource.Goal> goal =
@@ -171,13 +196,17 @@ public final class Copy implements Group {
     return Optional.of(new CopySource(new StableLog(log, journal), goal, digests.latest()));
   }
 
+  private boolean takesEntries() {
+    return !isEmpty() && !isFaulty && !isInstalling && !isClosed && !isFenced();
+  }
+
   /**
    * Takes stable entries that follow {@code previous}.
    *
    * @return false, with nothing changed, unless that is its {@link #end}
    */
   public boolean append(Mark previous, List<Entry> entries) {
-    if (!previous.equals(end()) || isEmpty() || isFaulty || isInstalling || isClosed) {
+    if (!previous.equals(end()) || !takesEntries()) {
       return false;
     }
     entries.forEach(log::append);
@@ -327,12 +356,24 @@ public final class Copy implements Group {
     if (!isClosed) {
       log.sync();
       deliverer.deliver();
+      fromReplica
+          .filter(_ -> deliverer.delivered().index() == log.stable())
+          .ifPresent(this::takeUnstableEntries);
       memory.endTurns();
       log.evict(deliverer.delivered().index());
       noteSynced();
       // No other copy may hold the node's log back, since that would slow the node's own groups.
       journal.release(deliverer.savedIndex(), /* wantedIndex= */ log.last());
     }
+  }
+
+  /** No replica may start on a state that has those, so the journal must first be a copy's. */
+  private void takeUnstableEntries(FromReplica replica) {
+    fromReplica = Optional.empty();
+    fenced =
+        Optional.of(new Fenced(replica.version(), replica.authority(), delivered().position()));
+    save();
+    journal.sync(() -> log.stabilize(log.last()));
   }
 
   private void noteSynced() {
@@ -342,6 +383,9 @@ public final class Copy implements Group {
   }
 
   private void save() {
+    if (fromReplica.isPresent()) {
+      return;
+    }
     long wallLeadMillis = clock.wallMillis() - clock.monotonicMillis();
     savedCompleteAtMillis = completeAtMillis();
     savedAtMillis = clock.monotonicMillis();
@@ -349,7 +393,8 @@ public final class Copy implements Group {
         new CopyRecord(
                 begunAtMillis + wallLeadMillis,
                 shift(savedCompleteAtMillis, wallLeadMillis),
-                isFaulty)
+                isFaulty,
+                fenced)
             .encode());
   }
 

@@ -13,7 +13,8 @@ import java.util.OptionalLong;
  * @param completeAtMillis see {@link Copy#completeAtMillis}
  * @param isFaulty see {@link Copy#isFaulty}
  */
-record CopyRecord(long begunAtMillis, OptionalLong completeAtMillis, boolean isFaulty) {
+record CopyRecord(
+    long begunAtMillis, OptionalLong completeAtMillis, boolean isFaulty, Optional<Fenced> fenced) {
   /** It stands where a replica's record has its version, which is never 0. */
   private static final int TAG = 0;
 
@@ -29,13 +30,19 @@ record CopyRecord(long begunAtMillis, OptionalLong completeAtMillis, boolean isF
         new CopyRecord(
             in.number(),
             in.flag() ? OptionalLong.of(in.number()) : OptionalLong.empty(),
-            in.flag()));
+            in.flag(),
+            in.flag()
+                ? Optional.of(new Fenced(in.number(), in.number(), in.number()))
+                : Optional.empty()));
   }
 
   byte[] encode() {
     Encoder out = new Encoder(32).number(TAG).number(VERSION).number(begunAtMillis);
     out.flag(completeAtMillis.isPresent());
     completeAtMillis.ifPresent(out::number);
-    return out.flag(isFaulty).toArray();
+    out.flag(isFaulty).flag(fenced.isPresent());
+    fenced.ifPresent(
+        it -> out.number(it.version()).number(it.authority()).number(it.surePosition()));
+    return out.toArray();
   }
 }

@@ -616,6 +616,19 @@ public final class Replica implements Group {
     }
   }
 
+  /**
+   * Falls silent like {@link #stop}, since the group goes on elsewhere, and leaves the journal and
+   * the state as they are.
+   *
+   * @return the last entry that is known to be stable. It is empty while a snapshot is replacing
+   *     the state, and the host must then ask again
+   */
+  public Optional<Mark> fence() {
+    stop("nothing, since its group goes on elsewhere");
+    return Optional.of(local.log().outline().markAt(local.log().stable()))
+        .filter(_ -> !receiver.isCommitting());
+  }
+
   /** Prepares for shutdown: hands over if this is the sequencer, and never becomes it again. */
   public void retire() {
     phaseMachine.retire();

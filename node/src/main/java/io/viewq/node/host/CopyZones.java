@@ -23,12 +23,14 @@ final class CopyZones implements ZoneSource {
 
   private final int group;
   private final ZoneSet first;
+  private final long firstPosition;
   private final Forker forker;
   private volatile ZoneSet owned = ZoneSet.ALL;
 
   CopyZones(int group, Topology map, Forker forker) {
     this.group = group;
     this.first = ZoneSets.first(map, group);
+    this.firstPosition = ZoneSets.firstPosition(map, group);
     this.forker = forker;
   }
 
@@ -70,6 +72,11 @@ final class CopyZones implements ZoneSource {
   @Override
   public void owned(long position, ZoneSet share) {
     owned = share;
+  }
+
+  /** See {@link ZoneSets#firstPosition}. */
+  long firstPosition() {
+    return firstPosition;
   }
 
   /** Returns the copy's share, as far as it has applied. For any thread. */

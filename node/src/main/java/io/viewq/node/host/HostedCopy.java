@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -39,6 +40,8 @@ import org.slf4j.LoggerFactory;
 public final class HostedCopy implements KeptCopy {
   private static final Logger LOG = LoggerFactory.getLogger(HostedCopy.class);
 
+  private static final int RETRY_MILLIS = 60_000;
+
   private final int group;
   private final HostContext node;
   private final Strand strand;
@@ -52,11 +55,14 @@ public final class HostedCopy implements KeptCopy {
   private volatile @Nullable ApplyFailure failure;
   private Optional<String> nodeObstacle = Optional.empty();
   private boolean isHeld;
+  private @Nullable CompletableFuture<Void> settingAside;
+  private long setAsideAtMillis;
 
   HostedCopy(
       DispatchConfig config,
       CopyZones zones,
       OptionalLong completeAtMillis,
+      Optional<Copy.FromReplica> fromReplica,
       HostContext node,
       Workers workers) {
     this.group = config.group();
@@ -80,7 +86,9 @@ public final class HostedCopy implements KeptCopy {
                 node.tuning().replicas()),
             node.tap().applicationOfCopy(group, new ToOwnDispatcher(), store.checkpoint()),
             store.checkpoint(),
-            completeAtMillis);
+            completeAtMillis,
+            fromReplica,
+            zones.firstPosition());
   }
 
   @Override
@@ -159,6 +167,18 @@ public final class HostedCopy implements KeptCopy {
             place ->
                 LOG.error(
                     "the standby's copy of group {} is set aside in {}: {}", group, place, why));
+  }
+
+  /** Returns whether {@link #setAside} has succeeded, and otherwise sees to it that it will. */
+  boolean isSetAside(String why) {
+    long nowMillis = node.clock().monotonicMillis();
+    if (settingAside == null
+        || (settingAside.isCompletedExceptionally()
+            && nowMillis - setAsideAtMillis > RETRY_MILLIS)) {
+      setAsideAtMillis = nowMillis;
+      settingAside = setAside(why);
+    }
+    return settingAside.state() == Future.State.SUCCESS;
   }
 
   private void stop(ApplyFailure cause) {

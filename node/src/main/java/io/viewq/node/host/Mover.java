@@ -47,6 +47,7 @@ final class Mover {
   private final ArrivalWatch arrivals;
   private final BackupLoans loans;
   private final ForgottenForks forgottenForks;
+  private final Fencing fencing;
   private Topology map;
   private long ticks;
   private volatile Optional<String> arrivalObstacle = Optional.empty();
@@ -69,6 +70,7 @@ final class Mover {
     this.map = node.directory().map();
     this.loans = new BackupLoans(node, running, this::startStored);
     this.forgottenForks = new ForgottenForks(node, running, this::startStored);
+    this.fencing = new Fencing(node, ordering, running);
     running.splitter().onForked(this::startStored);
     running.copies().handOverTo(this::startStored, () -> arrivalObstacle.isEmpty());
     follow(map);
@@ -112,10 +114,14 @@ final class Mover {
     if (mayTakeArrivals()) {
       start(_ -> true);
     }
+    fencing.check(map);
     running.splitter().check(map);
     loans.endUnasked();
     Set<NodeId> peers = new TreeSet<>();
     for (ReplicaHost host : List.copyOf(ordering.replicas())) {
+      if (fencing.isStopping(host.group())) {
+        continue;
+      }
       host.peek().setBackupHolder(loans.holderFor(host.group()));
       RosterStatus status = host.peek().rosterStatus();
       if (status.departed()) {
@@ -162,7 +168,10 @@ final class Mover {
     running.start(
         List.copyOf(due),
         map,
-        group -> stored.remove(group) || !running.splitter().awaitsFork(map, group));
+        group ->
+            stored.remove(group)
+                || (!running.splitter().awaitsFork(map, group)
+                    && !running.copies().mayYetFork(group)));
   }
 
   /**

@@ -1,5 +1,6 @@
 package io.viewq.node.host;
 
+import io.viewq.cluster.topology.Fences;
 import io.viewq.cluster.topology.GroupSplit;
 import io.viewq.cluster.topology.Standbys;
 import io.viewq.cluster.topology.Topology;
@@ -62,7 +63,7 @@ public final class RunningCopies {
 
   private IntConsumer onHandedOver = _ -> {};
   private BooleanSupplier mayHandOver = () -> false;
-  private Topology map;
+  private volatile Topology map;
 
   /**
    * The groups of which the map has this node keep copies, or would if they were not moving here.
@@ -126,6 +127,26 @@ public final class RunningCopies {
     map = saved;
     covered = Standbys.groupsKeptBy(map, node.self());
     work.follow(map, copies.values());
+    keepTicking();
+  }
+
+  /** Keeps the files of a replica that has stopped, and whose group is still reserved. */
+  void keep(int group, Copy.FromReplica replica) {
+    start(group, OptionalLong.empty(), Optional.of(replica));
+    work.follow(map, copies.values());
+    keepTicking();
+  }
+
+  /** Whether a copy that is about to become a replica may yet fork that group. */
+  boolean mayYetFork(int child) {
+    return map.splitOf(child)
+        .filter(split -> map.group(split.parent()).owesEra() && isMovingHere(split.parent()))
+        .filter(
+            split -> running.isReserved(split.parent()) && running.group(split.parent()) == null)
+        .isPresent();
+  }
+
+  private void keepTicking() {
     if (!isTicking && (!covered.isEmpty() || !copies.isEmpty())) {
       isTicking = true;
       ordering.loop().repeatWhile(PERIOD_MILLIS, this::tick);
@@ -173,11 +194,21 @@ public final class RunningCopies {
   }
 
   private void start(int group, OptionalLong completeAtMillis) {
+    start(group, completeAtMillis, Optional.empty());
+  }
+
+  private void start(
+      int group, OptionalLong completeAtMillis, Optional<Copy.FromReplica> fromReplica) {
     node.storage().directory().admissions().exempt(group);
     DispatchConfig config = node.tuning().dispatchers().configOf(group, running.leastCacheBytes());
     HostedCopy copy =
         new HostedCopy(
-            config, new CopyZones(group, map, this::fork), completeAtMillis, node, workers);
+            config,
+            new CopyZones(group, map, this::fork),
+            completeAtMillis,
+            fromReplica,
+            node,
+            workers);
     copies.put(group, copy);
     running.addState(group, HostedState.of(copy));
   }
@@ -188,11 +219,32 @@ public final class RunningCopies {
     if (copy.isInstalling() || forking.containsValue(group)) {
       return;
     }
-    if (!covered.contains(group) || (isMovingHere(group) && hosted.asSource().isEmpty())) {
+    if (copy.isFenced() || (Fences.keepsDataOf(map, group) && hosted.asSource().isPresent())) {
+      endIfNotKept(hosted);
+    } else if (!covered.contains(group) || (isMovingHere(group) && hosted.asSource().isEmpty())) {
       stop(hosted, _ -> {}, () -> delete(group));
     } else if (isMovingHere(group) && mayHandOver.getAsBoolean()) {
       stop(hosted, Dispatcher::writeBack, () -> handOver(group));
     }
+  }
+
+  /** Such a copy may be the last of its history, so a replica must get every entry that it has. */
+  private void endIfNotKept(HostedCopy hosted) {
+    int group = hosted.group();
+    if (!hosted.copy().hasAppliedAll() && !hosted.hasFailed()) {
+      return;
+    }
+    if (isMovingHere(group)) {
+      stop(hosted, Dispatcher::writeBack, () -> handOver(group));
+    } else if (!Fences.keepsDataOf(map, group) && isSafeToDelete(hosted)) {
+      stop(hosted, _ -> {}, () -> delete(group));
+    }
+  }
+
+  /** A directory that has been recovered since may have forgotten the fence, and not ended it. */
+  private boolean isSafeToDelete(HostedCopy hosted) {
+    return hosted.copy().fenced().filter(it -> it.authority() == map.directoryEra()).isPresent()
+        || hosted.isSetAside("a promotion had fenced it, which the directory may have forgotten");
   }
 
   private void stop(HostedCopy hosted, Consumer<Dispatcher> lastWork, Runnable then) {
@@ -297,10 +349,37 @@ public final class RunningCopies {
 
   /** For the parent's dispatcher. */
   private void fork(int parent, int child, Checkpoint at, Consumer<Changes> childRows) {
+    if (Fences.needsFork(map, node.self(), child)) {
+      // No other node may have those rows, so this one forks even without a prepared copy.
+      create(
+          parent,
+          child,
+          at,
+          childRows,
+          () -> {
+            running.release(child);
+            onHandedOver.accept(child);
+          });
+      return;
+    }
     OptionalLong completeAtMillis = forkable.get(child);
-    if (completeAtMillis == null
-        || !node.storage().forks().prepare(parent, child)
-        || !running.reserve(child)) {
+    if (completeAtMillis == null || !node.storage().forks().prepare(parent, child)) {
+      return;
+    }
+    create(
+        parent,
+        child,
+        at,
+        childRows,
+        () -> {
+          start(child, completeAtMillis);
+          work.follow(map, copies.values());
+        });
+  }
+
+  private void create(
+      int parent, int child, Checkpoint at, Consumer<Changes> childRows, Runnable made) {
+    if (!running.reserve(child)) {
       return;
     }
     if (node.storage().store(child).checkpoint().index() > 0) {
@@ -314,8 +393,7 @@ public final class RunningCopies {
           forking.remove(child);
           forkable.remove(child);
           LOG.info("the standby has split group {} off its copy of group {}", child, parent);
-          start(child, completeAtMillis);
-          work.follow(map, copies.values());
+          made.run();
         });
   }
 

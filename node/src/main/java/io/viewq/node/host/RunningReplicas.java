@@ -6,6 +6,7 @@ import io.viewq.cluster.topology.Topology;
 import io.viewq.cluster.topology.ZoneSets;
 import io.viewq.group.GroupConfig;
 import io.viewq.service.Caller;
+import io.viewq.service.Dispatcher;
 import io.viewq.state.DispatchConfig;
 import io.viewq.state.validation.ValidRequest;
 import java.util.Collection;
@@ -18,6 +19,7 @@ import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -139,6 +141,16 @@ final class RunningReplicas {
 
   /** Stops a replica that has departed, and deletes its data. It may have to be asked again. */
   void evict(ReplicaHost replica) {
+    evict(replica, _ -> {}, () -> delete(replica.group()));
+  }
+
+  /**
+   * Like {@link #evict(ReplicaHost)}, but leaves the data and the group's reservation to {@code
+   * then}.
+   *
+   * @param lastWork for the dispatcher, once that has departed
+   */
+  void evict(ReplicaHost replica, Consumer<Dispatcher> lastWork, Runnable then) {
     int number = replica.group();
     if (splitter.isForking(number)) {
       return;
@@ -147,7 +159,7 @@ final class RunningReplicas {
     node.tap().evicted(number);
     if (number == node.cluster().directory()) {
       directory = null;
-      node.directory().unseat(() -> ordering.loop().execute(() -> delete(number)));
+      node.directory().unseat(() -> ordering.loop().execute(then));
       return;
     }
     HostedGroup group = requireNonNull(byNumber.remove(number));
@@ -157,7 +169,8 @@ final class RunningReplicas {
     group.execute(
         dispatcher -> {
           dispatcher.depart();
-          ordering.loop().execute(() -> delete(number));
+          lastWork.accept(dispatcher);
+          ordering.loop().execute(then);
         });
   }
 

@@ -4,10 +4,12 @@ import static java.util.Comparator.comparing;
 import static java.util.Objects.requireNonNull;
 
 import io.viewq.api.backend.CopyState;
+import io.viewq.cluster.topology.Fences;
 import io.viewq.cluster.topology.Site;
 import io.viewq.cluster.topology.Standby;
 import io.viewq.cluster.topology.Standbys;
 import io.viewq.cluster.topology.Topology;
+import io.viewq.group.copy.Copy;
 import io.viewq.loop.SharedBudget;
 import io.viewq.node.standby.StandbyContext.Donor;
 import io.viewq.storage.NodeDisk;
@@ -23,6 +25,7 @@ import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /**
  * All of a node's part in standbys: it feeds the copies that it keeps, and is a source for other
@@ -40,6 +43,10 @@ public final class StandbyWork {
   private final SharedBudget memory;
   private final Map<String, SiteCopies> sites = new TreeMap<>();
   private final Map<Integer, KeptCopy> copies = new TreeMap<>();
+
+  /** By group, the site of each copy that is not fed, and that is kept until a discard. */
+  private final Map<Integer, String> idleSites = new TreeMap<>();
+
   private final Map<String, LongAdder> receivedBytes = new ConcurrentHashMap<>();
 
   private volatile Published published = new Published(List.of(), 0);
@@ -61,9 +68,14 @@ public final class StandbyWork {
   public void follow(Topology map, Collection<? extends KeptCopy> running) {
     copies.clear();
     running.forEach(kept -> copies.put(kept.group(), kept));
+    idleSites.clear();
+    running.forEach(
+        kept ->
+            Fences.siteKeeping(map, kept.group())
+                .ifPresent(site -> idleSites.put(kept.group(), site)));
     Map<Integer, List<String>> spooled = new TreeMap<>();
     Set<String> keptSites = new HashSet<>();
-    for (Site site : Standbys.sitesOf(map)) {
+    for (Site site : Standbys.fedSitesOf(map)) {
       Standby standby = requireNonNull(site.standby());
       List<Integer> groups = Standbys.groupsOf(map, site.name());
       groups.stream()
@@ -77,7 +89,9 @@ public final class StandbyWork {
                 .filter(group -> site.name().equals(payerOf(map, group)))
                 .map(copies::get)
                 .filter(Objects::nonNull)
+                .filter(kept -> !kept.copy().isFenced())
                 .toList();
+        own.forEach(kept -> idleSites.remove(kept.group()));
         sites.computeIfAbsent(site.name(), this::newSite).follow(map, standby, own);
       }
     }
@@ -129,7 +143,7 @@ public final class StandbyWork {
   }
 
   private boolean hasWork() {
-    return !sites.isEmpty() || spooler.hasWork() || source.hasDonations();
+    return !sites.isEmpty() || !idleSites.isEmpty() || spooler.hasWork() || source.hasDonations();
   }
 
   private void keepTicking() {
@@ -145,10 +159,25 @@ public final class StandbyWork {
     source.tick();
     published =
         new Published(
-            sites.values().stream().flatMap(SiteCopies::states).toList(),
+            Stream.concat(
+                    sites.values().stream().flatMap(SiteCopies::states),
+                    idleSites.entrySet().stream().map(it -> idleState(it.getValue(), it.getKey())))
+                .toList(),
             node.clock().monotonicMillis());
     isTicking = hasWork();
     return isTicking;
+  }
+
+  private CopyState idleState(String site, int group) {
+    Copy copy = requireNonNull(copies.get(group)).copy();
+    return new CopyState(
+        site,
+        group,
+        copy.delivered().position(),
+        copy.lagMillis(),
+        !copy.isEmpty(),
+        /* isCopying= */ false,
+        CopyState.KEPT);
   }
 
   private void answer(StandbyMessage request, Consumer<StandbyMessage> answer) {

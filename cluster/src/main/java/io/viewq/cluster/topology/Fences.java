@@ -1,0 +1,163 @@
+package io.viewq.cluster.topology;
+
+import io.viewq.cluster.config.ConfigException;
+import io.viewq.group.NodeId;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+
+/** The directory's rules for each site's {@link Fence}s, and what others ask of them. */
+public final class Fences {
+  private Fences() {}
+
+  /** Returns the site's fences, oldest first. */
+  public static List<Fence> of(Topology map, String site) {
+    return map.site(site).map(Site::fences).orElse(List.of());
+  }
+
+  /** Whether old nodes of the site may still be serving. */
+  public static boolean isUnfenced(Topology map, String site) {
+    return of(map, site).stream().anyMatch(Fences::isOpen);
+  }
+
+  /** Returns all sites of which that holds. */
+  public static List<String> unfencedSites(Topology map) {
+    return map.sites().stream().map(Site::name).filter(it -> isUnfenced(map, it)).toList();
+  }
+
+  /** Returns the site whose old nodes may still be serving that group, if there is one. */
+  public static Optional<String> unfencedSiteOf(Topology map, int group) {
+    return map.sites().stream()
+        .filter(
+            site ->
+                site.fences().stream().anyMatch(it -> isOpen(it) && it.group(group).isPresent()))
+        .map(Site::name)
+        .findFirst();
+  }
+
+  /** Whether a promotion of the site has yet to be followed by a discard. */
+  public static boolean keepsOldData(Topology map, String site) {
+    return of(map, site).stream().anyMatch(Fence::keepsData);
+  }
+
+  /** Returns the site whose discard all copies of that group are kept for, if there is one. */
+  public static Optional<String> siteKeeping(Topology map, int group) {
+    return map.sites().stream()
+        .filter(site -> keeping(site, group).findAny().isPresent())
+        .map(Site::name)
+        .findFirst();
+  }
+
+  public static boolean keepsDataOf(Topology map, int group) {
+    return siteKeeping(map, group).isPresent();
+  }
+
+  /**
+   * Whether a copy on that node must make the child of a split, since its rows are part of what the
+   * old side keeps, or of what the new side begins from.
+   */
+  public static boolean needsFork(Topology map, NodeId node, int child) {
+    return map.sites().stream()
+        .flatMap(site -> keeping(site, child))
+        .anyMatch(
+            old ->
+                old.nodes().contains(node)
+                    || (map.group(child).owesEra() && map.replicasOf(child).contains(node)));
+  }
+
+  /** Returns what the site's promotions have left of the group, oldest first. */
+  static Stream<Fence.Group> keeping(Site site, int group) {
+    return site.fences().stream().filter(Fence::keepsData).flatMap(it -> it.group(group).stream());
+  }
+
+  /** Has the nodes delete the site's old data. */
+  static Topology discard(Topology map, String site) {
+    return edit(map, site, Fence::withoutData);
+  }
+
+  static Topology vouch(Topology map, MapChange.VouchForFence word) {
+    if (map.site(word.site()).isEmpty()) {
+      throw new ConfigException(
+          "there is no site %s: %s".formatted(word.site(), NewSites.describeSites(map)));
+    }
+    return edit(map, word.site(), it -> it.version() <= word.version() ? it.vouchedFor() : it);
+  }
+
+  static Topology record(Topology map, MapChange.Fenced report, int replicas) {
+    return edit(
+        map,
+        report.site(),
+        it ->
+            it.version() == report.fence() ? it.hearing(report, map.version() + 1, replicas) : it);
+  }
+
+  /** A promotion that is undone goes back to a history which left the other at the earlier one. */
+  static Topology record(Topology map, MapChange.Kept report) {
+    long position =
+        map.site(report.site()).stream()
+            .flatMap(site -> keeping(site, report.group()))
+            .mapToLong(Fence.Group::keptTo)
+            .filter(it -> it != Fence.UNKNOWN)
+            .reduce(report.position(), Math::min);
+    return edit(
+        map,
+        report.site(),
+        fence ->
+            fence
+                .group(report.group())
+                .filter(it -> fence.version() == report.fence() && it.keptTo() == Fence.UNKNOWN)
+                .map(it -> fence.with(it.keepingTo(position)))
+                .orElse(fence));
+  }
+
+  static void requireNoOldData(Topology map, String site) {
+    if (keepsOldData(map, site)) {
+      throw new ConfigException(
+          "%s has been promoted, and its old data is kept; see 'viewq standby gap %1$s', and run 'viewq standby discard %1$s' first"
+              .formatted(site));
+    }
+  }
+
+  /** Throws if a change would give away zones that an old side may still serve. */
+  static void requireRespected(Topology before, Topology after) {
+    Stream<Integer> splitting =
+        after.splits().stream()
+            .filter(split -> !split.isCalledOff() && !isAsBefore(split, before))
+            .map(split -> split.isDecided() ? split.child() : split.parent());
+    Stream<Integer> ceding =
+        after.sitesUnderWay().stream()
+            .filter(site -> before.plannedSite(site.name()).isEmpty())
+            .flatMap(site -> site.awaited().stream());
+    Optional<String> unfenced =
+        Stream.concat(splitting, ceding)
+            .flatMap(it -> unfencedSiteOf(after, it).stream())
+            .findFirst();
+    if (unfenced.isPresent()) {
+      throw new ConfigException(
+          "that takes zones from %s, whose old nodes may still serve them. Wait until 'viewq status' shows it as fenced, or stop those and run 'viewq resume --site %1$s --old-nodes-stopped'"
+              .formatted(unfenced.get()));
+    }
+  }
+
+  private static boolean isAsBefore(GroupSplit split, Topology before) {
+    return before
+        .splitOf(split.child())
+        .filter(it -> it.version() == split.version() && it.site().equals(split.site()))
+        .isPresent();
+  }
+
+  private static boolean isOpen(Fence fence) {
+    return fence.state() == Fence.State.UNFENCED;
+  }
+
+  private static Topology edit(Topology map, String name, UnaryOperator<Fence> edit) {
+    return map.site(name)
+        .map(
+            site ->
+                map.with(
+                    site.withFences(
+                        site.fences().stream().map(edit).filter(it -> !it.isOver()).toList())))
+        .orElse(map);
+  }
+}
