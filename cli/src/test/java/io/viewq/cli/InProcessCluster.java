@@ -164,11 +164,16 @@ final class InProcessCluster implements AutoCloseable {
   }
 
   int statusOf(int number, String path, String token) throws Exception {
+    return getWith(token, number, path).statusCode();
+  }
+
+  /** Uses the operator's token if that one is empty. */
+  HttpResponse<String> getWith(String token, int number, String path) throws Exception {
     Credentials bearer =
         token.isEmpty() ? operator() : Credentials.of(files().resolve("ca.pem"), token);
     try (HttpClient http = bearer.httpClient()) {
       HttpRequest request = bearer.request(Address.parse(address(number)), path).build();
-      return http.send(request, HttpResponse.BodyHandlers.discarding()).statusCode();
+      return http.send(request, HttpResponse.BodyHandlers.ofString());
     }
   }
 

@@ -9,6 +9,7 @@ import io.viewq.admin.ExitCode;
 import io.viewq.admin.backup.Backup;
 import io.viewq.cli.CommandTest.Outcome;
 import io.viewq.cluster.topology.Standbys;
+import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -66,6 +67,45 @@ class StandbyTest extends InProcessClusterScenario {
     assertThat(succeed(cluster.viewq("standby remove wh01")).out()).contains("has no standby");
     await(() -> !cluster.get(3, "/v1/node/report").has("copies"));
     assertThat(succeed(cluster.viewq("status")).out()).doesNotContain("STANDBY");
+  }
+
+  @Test
+  void aTokenOfAnotherSiteSeesNothingOfTheStandby() throws Exception {
+    addStandby();
+    String own = monitorOf("wh01");
+    String other = monitorOf("hq");
+
+    assertThat(pageAtKeeper(other, "/v1/overview")).contains("wh01").doesNotContain("standbys");
+    await(() -> pageAtKeeper(own, "/v1/overview").contains("\"whole_groups\":2"));
+    // That round is still fresh, and must not be shared.
+    assertThat(pageAtKeeper(other, "/v1/overview")).doesNotContain("standbys");
+    for (String path : List.of("/v1/standbys", "/v1/node/report")) {
+      assertThat(pageAtKeeper(other, path)).doesNotContain("wh01");
+      assertThat(pageAtKeeper(own, path)).contains("wh01");
+    }
+    assertThat(pageAtKeeper(other, "/metrics").lines().filter(it -> it.contains("wh01")))
+        .singleElement()
+        .asString()
+        .startsWith("viewq_site_groups");
+    assertThat(pageAtKeeper(own, "/metrics"))
+        .contains(
+            "viewq_standby_lag_seconds{site=\"wh01\"}",
+            "viewq_standby_received_bytes_total{site=\"wh01\"}",
+            "viewq_group_ready{")
+        .doesNotContain("viewq_group_dead_tasks{");
+  }
+
+  private String monitorOf(String site) {
+    String files = cluster.files().toString();
+    return succeed(run("token", files, "--role=read-only", "--site=" + site, "--name=" + site))
+        .out()
+        .strip();
+  }
+
+  private String pageAtKeeper(String token, String path) throws Exception {
+    HttpResponse<String> page = cluster.getWith(token, 3, path);
+    assertThat(page.statusCode()).isEqualTo(200);
+    return page.body();
   }
 
   @Test

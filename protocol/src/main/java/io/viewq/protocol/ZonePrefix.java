@@ -55,6 +55,11 @@ public final class ZonePrefix {
     return covers(other.stem) && other.text.startsWith(text);
   }
 
+  /** Whether it covers any zone whose name belongs to that site. */
+  public boolean overlapsSite(String site) {
+    return covers(site) || ofSite(site).covers(stem);
+  }
+
   public boolean hasSiteZone() {
     return !stem.equals(text);
   }

@@ -1,5 +1,6 @@
 package io.viewq.admin.nodes;
 
+import static java.util.Comparator.comparingLong;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.stream.Collectors.toSet;
@@ -31,6 +32,7 @@ import java.net.http.HttpTimeoutException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -43,6 +45,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Semaphore;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
@@ -50,6 +53,8 @@ import tools.jackson.databind.JsonNode;
 /** Asks a cluster's nodes, over HTTP, what each of them knows by itself. */
 public final class Nodes implements AutoCloseable {
   public static final Duration TIMEOUT = Duration.ofSeconds(2);
+
+  private static final String MAP = "/v1/cluster/map";
 
   /** The node may first have to ask the directory, and other nodes. */
   private static final Duration RECOVERY_TIMEOUT = Duration.ofSeconds(5);
@@ -211,8 +216,31 @@ public final class Nodes implements AutoCloseable {
     return MapPage.readKnownPart(mapPage()).map();
   }
 
+  /** The node that the command reached may have stopped since, or been removed by that command. */
   private JsonNode mapPage() {
-    return askContact("/v1/cluster/map", JsonNode.class, TIMEOUT);
+    try {
+      return askContact(MAP, JsonNode.class, TIMEOUT);
+    } catch (CommandException e) {
+      List<Address> others =
+          map.getNodesList().stream()
+              .filter(node -> node.getNumber() != map.getNode())
+              .map(Nodes::addressOf)
+              .toList();
+      if (e.exitCode() != ExitCode.UNAVAILABLE
+          || reached.tunnel().isPresent()
+          || others.isEmpty()) {
+        throw e;
+      }
+      // A site's nodes have consecutive numbers, and leave together.
+      int stride = Math.ceilDiv(others.size(), AT_ONCE);
+      List<Address> spread =
+          IntStream.iterate(0, it -> it < others.size(), it -> it + stride)
+              .mapToObj(others::get)
+              .toList();
+      return Collections.max(
+          askAt(spread, MAP, JsonNode.class, TIMEOUT),
+          comparingLong(page -> page.path("map").path("version").asLong()));
+    }
   }
 
   private List<CompletableFuture<NodeReport>> askDirectory(

@@ -15,6 +15,7 @@ import io.viewq.cluster.security.Gate;
 import io.viewq.cluster.security.Permission;
 import io.viewq.cluster.security.TokenGrant;
 import io.viewq.loop.SystemClock;
+import io.viewq.protocol.ZonePrefix;
 import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.state.validation.InvalidRequestException;
 import java.net.InetSocketAddress;
@@ -22,6 +23,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -227,8 +229,7 @@ public final class HttpApi {
     }
     String name = String.join("/", path);
     return switch (name) {
-      case "metrics" -> // Only tokens of the same zones share a page, since it names queues.
-          monitoring(name + "?" + grant.zones(), () -> pages.metrics(grant.zones()));
+      case "metrics" -> monitoring(name, grant, pages::metrics);
       case "v1/queues" -> ZoneRoutes.allQueues();
       case "v1/tasks" -> ZoneRoutes.allTasks();
       case "v1/quarantines" -> ZoneRoutes.quarantines();
@@ -238,15 +239,13 @@ public final class HttpApi {
       case "v1/whoami" -> page(() -> NodePages.bearer(grant, gate.latestIssueSecond()));
       case "v1/node/doubt" ->
           new Endpoint(Permission.READ, HttpMethod.GET, (_, target) -> doubts.poll(target));
-      case "v1/overview" -> monitoring(name, () -> pages.overview(token));
-      case "v1/standbys" ->
-          monitoring(name + "?" + grant.zones(), () -> pages.standbys(token, grant.zones()));
-      case "v1/node/report" -> monitoring(name, pages::report);
+      case "v1/overview" -> monitoring(name, grant, zones -> pages.overview(token, zones));
+      case "v1/standbys" -> monitoring(name, grant, zones -> pages.standbys(token, zones));
+      case "v1/node/report" -> monitoring(name, grant, pages::report);
       case "v1/node" -> monitoring(name, pages::node);
       case "v1/node/disk" -> monitoring(name, pages::disk);
       case "v1/node/set-aside" -> monitoring(name, pages::setAside);
-      case "v1/node/zones" ->
-          monitoring(name + "?" + grant.zones(), () -> pages.zoneLoads(grant.zones()));
+      case "v1/node/zones" -> monitoring(name, grant, pages::zoneLoads);
       case "v1/node/checkup" -> monitoring(name, pages::healthCheck);
       case "v1/node/recover" ->
           new Endpoint(Permission.ADMINISTER, HttpMethod.POST, pages::recover);
@@ -292,6 +291,12 @@ public final class HttpApi {
 
   private static Endpoint page(Supplier<Response> page) {
     return new Endpoint(Permission.READ, HttpMethod.GET, (_, _) -> new HttpRoute.Done(page.get()));
+  }
+
+  /** Only tokens of the same zones share such a page. */
+  private Endpoint monitoring(
+      String name, TokenGrant grant, Function<ZonePrefix, CompletableFuture<Response>> page) {
+    return monitoring(name + "?" + grant.zones(), () -> page.apply(grant.zones()));
   }
 
   private Endpoint monitoring(String name, Supplier<CompletableFuture<Response>> page) {

@@ -79,13 +79,13 @@ final class NodePages {
   }
 
   CompletableFuture<Response> metrics(ZonePrefix zonePrefix) {
-    return inTime(backend.sequencedQueues(zonePrefix), this::scrape);
+    return inTime(backend.sequencedQueues(zonePrefix), queues -> scrape(queues, zonePrefix));
   }
 
-  private Response scrape(Backend.Queues queues) {
+  private Response scrape(Backend.Queues queues, ZonePrefix zones) {
     ByteArrayOutputStream text = new ByteArrayOutputStream();
     try {
-      metricsWriter.write(text, registry.scrape());
+      metricsWriter.write(text, SiteMetrics.seenWith(zones, registry.scrape()));
       metricsWriter.write(text, QueueMetrics.of(queues, ZoneTable.of(backend.clusterMap())));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
@@ -225,12 +225,12 @@ final class NodePages {
                                 + " GET /v1/cluster says which nodes have.")));
   }
 
-  CompletableFuture<Response> report() {
-    return inTime(surveyor.report(), Response::encoded);
+  CompletableFuture<Response> report(ZonePrefix zones) {
+    return inTime(surveyor.report(zones), Response::encoded);
   }
 
-  CompletableFuture<Response> overview(String token) {
-    return inTime(surveyor.overview(token), Response::encoded);
+  CompletableFuture<Response> overview(String token, ZonePrefix zones) {
+    return inTime(surveyor.overview(token, zones), Response::encoded);
   }
 
   CompletableFuture<Response> standbys(String token, ZonePrefix zones) {

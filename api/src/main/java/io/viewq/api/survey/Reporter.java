@@ -13,6 +13,7 @@ import io.viewq.api.backend.Backend.ReplicaState;
 import io.viewq.api.backend.Backend.SeenView;
 import io.viewq.group.NodeId;
 import io.viewq.group.View;
+import io.viewq.protocol.ZonePrefix;
 import io.viewq.protocol.wire.ClusterMap;
 import java.util.List;
 import java.util.Locale;
@@ -42,16 +43,17 @@ final class Reporter {
     this.registry = registry;
   }
 
-  CompletableFuture<SurveyReport> report() {
+  /** Leaves out the copies of the sites that have none of those zones. */
+  CompletableFuture<SurveyReport> report(ZonePrefix zones) {
     return backend
         .replicas()
         .thenCombineAsync(
             backend.administration().replica(),
             (groups, directory) ->
-                reportOn(Stream.concat(groups.stream(), directory.stream()).toList()));
+                reportOn(Stream.concat(groups.stream(), directory.stream()).toList(), zones));
   }
 
-  private SurveyReport reportOn(List<ReplicaState> replicas) {
+  private SurveyReport reportOn(List<ReplicaState> replicas, ZonePrefix zones) {
     ClusterMap map = backend.clusterMap();
     return new SurveyReport(
         map.getClusterId(),
@@ -75,7 +77,7 @@ final class Reporter {
             .limit(MAX_CHANGES)
             .toList(),
         backend.version(),
-        backend.copies());
+        backend.copies().stream().filter(copy -> zones.overlapsSite(copy.site())).toList());
   }
 
   private long gauge(String name) {

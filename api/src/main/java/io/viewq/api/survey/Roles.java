@@ -4,6 +4,7 @@ import io.viewq.api.backend.StandbyHealth;
 import io.viewq.cluster.topology.Member;
 import io.viewq.cluster.topology.Topology;
 import io.viewq.group.NodeId;
+import io.viewq.protocol.ZonePrefix;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -25,7 +26,8 @@ record Roles(
     this(directory, unusual, _ -> List.of());
   }
 
-  static Roles of(Topology topology) {
+  /** Leaves out the standbys of the sites that have none of those zones. */
+  static Roles of(Topology topology, ZonePrefix zones) {
     Map<NodeId, String> unusual = new HashMap<>();
     for (Member member : topology.nodes()) {
       if (member.state() == Member.State.DRAINING && topology.groupsOf(member.node()).isEmpty()) {
@@ -35,7 +37,12 @@ record Roles(
       }
     }
     return new Roles(
-        topology.directoryReplicas(), unusual, words -> StandbyHealth.allIn(topology, words));
+        topology.directoryReplicas(),
+        unusual,
+        words ->
+            StandbyHealth.allIn(topology, words).stream()
+                .filter(it -> zones.overlapsSite(it.site()))
+                .toList());
   }
 
   String stateOf(int node) {

@@ -2,7 +2,6 @@ package io.viewq.api.survey;
 
 import static java.util.stream.Collectors.toSet;
 
-import io.viewq.api.backend.StandbyHealth;
 import io.viewq.cluster.topology.Standbys;
 import io.viewq.cluster.topology.Topology;
 import io.viewq.group.NodeId;
@@ -44,6 +43,7 @@ final class Survey {
   Survey(Asker asker, LongSupplier monotonicMillis) {
     this.asker = asker;
     this.monotonicMillis = monotonicMillis;
+    this.begunMillis = monotonicMillis.getAsLong();
   }
 
   /** Returns an {@link Overview} as JSON. The caller has checked that the token may monitor. */
@@ -59,6 +59,11 @@ final class Survey {
     return latest.copy();
   }
 
+  /** Whether nobody has looked for so long that nothing would be kept. */
+  synchronized boolean isIdle() {
+    return monotonicMillis.getAsLong() - begunMillis >= FORGET_MILLIS;
+  }
+
   /** Returns the body of {@code GET /v1/standbys}. It has the sites that those zones overlap. */
   CompletableFuture<byte[]> standbys(
       ClusterMap map, Topology topology, String token, ZonePrefix zones) {
@@ -71,15 +76,12 @@ final class Survey {
                 .toArray(CompletableFuture<?>[]::new))
         .thenApplyAsync(
             _ ->
-                StandbyHealth.allIn(
-                    topology,
-                    node -> found.getOrDefault(node.toString(), new Finding.Unasked()).asKeeper()))
-        .thenApply(all -> all.stream().filter(it -> overlaps(zones, it.site())).toList())
+                Roles.of(topology, zones)
+                    .standbys()
+                    .apply(
+                        node ->
+                            found.getOrDefault(node.toString(), new Finding.Unasked()).asKeeper()))
         .thenApply(standbys -> Json.MAPPER.writeValueAsBytes(Map.of("standbys", standbys)));
-  }
-
-  static boolean overlaps(ZonePrefix zones, String site) {
-    return zones.covers(site) || ZonePrefix.ofSite(site).covers(zones.stem());
   }
 
   private CompletableFuture<Void> round(ClusterMap map, String token) {

@@ -13,6 +13,9 @@ import io.viewq.api.backend.Backend;
 import io.viewq.api.backend.DiskUse;
 import io.viewq.cluster.config.Locator;
 import io.viewq.cluster.security.Tls;
+import io.viewq.cluster.topology.Site;
+import io.viewq.cluster.topology.Standbys;
+import io.viewq.cluster.topology.Topology;
 import io.viewq.group.NodeId;
 import io.viewq.protocol.ZonePrefix;
 import io.viewq.protocol.wire.ClusterMap;
@@ -40,37 +43,39 @@ public final class Surveyor implements AutoCloseable {
           1, new DefaultThreadFactory("survey", /* daemon= */ true), EpollIoHandler.newFactory());
   private final Backend backend;
   private final Reporter reporter;
-  private final Survey survey;
   private final @Nullable Tls tls;
+
+  /**
+   * By the sites whose standbys they leave out. Nodes tell a round only what its token may see, so
+   * only tokens that see the same can share one.
+   */
+  private final Map<List<String>, Survey> surveys = new ConcurrentHashMap<>();
 
   /** Takes null for the TLS of a cluster that has none. */
   public Surveyor(Backend backend, PrometheusRegistry registry, @Nullable Tls tls) {
     this.backend = backend;
     this.tls = tls;
     this.reporter = new Reporter(backend, registry);
-    this.survey =
-        new Survey(
-            (node, token) -> ask(node, "/v1/node/report", SurveyReport.class, token),
-            () -> NANOSECONDS.toMillis(System.nanoTime()));
   }
 
   /** Returns this node's report, as JSON. */
-  public CompletableFuture<byte[]> report() {
-    return reporter.report().thenApplyAsync(Json.MAPPER::writeValueAsBytes);
+  public CompletableFuture<byte[]> report(ZonePrefix zones) {
+    return reporter.report(zones).thenApplyAsync(Json.MAPPER::writeValueAsBytes);
   }
 
   /** Returns the cluster's overview as JSON, asking the other nodes with a token that may. */
-  public CompletableFuture<byte[]> overview(String token) {
-    return CompletableFuture.completedFuture(token).thenComposeAsync(this::join);
+  public CompletableFuture<byte[]> overview(String token, ZonePrefix zones) {
+    return CompletableFuture.completedFuture(token).thenComposeAsync(it -> join(it, zones));
   }
 
   /** Returns the standbys' condition as JSON, asking their keepers with a token that may. */
   public CompletableFuture<byte[]> standbys(String token, ZonePrefix zones) {
     return CompletableFuture.completedFuture(token)
         .thenComposeAsync(
-            it ->
-                survey.standbys(
-                    backend.clusterMap(), backend.administration().map().map(), it, zones));
+            it -> {
+              Topology map = backend.administration().map().map();
+              return surveyFor(map, zones).standbys(backend.clusterMap(), map, it, zones);
+            });
   }
 
   /** Returns the disks of those of the nodes that answer, asking with a token that may. */
@@ -96,9 +101,22 @@ public final class Surveyor implements AutoCloseable {
     return new PageRequest<>(node, path, type, token, tls).start(loop, Locator.SHARED);
   }
 
-  private CompletableFuture<byte[]> join(String token) {
-    return survey.overview(
-        backend.clusterMap(), Roles.of(backend.administration().map().map()), token);
+  private CompletableFuture<byte[]> join(String token, ZonePrefix zones) {
+    Topology map = backend.administration().map().map();
+    return surveyFor(map, zones).overview(backend.clusterMap(), Roles.of(map, zones), token);
+  }
+
+  private Survey surveyFor(Topology map, ZonePrefix zones) {
+    surveys.values().removeIf(Survey::isIdle);
+    return surveys.computeIfAbsent(
+        Standbys.sitesOf(map).stream()
+            .map(Site::name)
+            .filter(it -> !zones.overlapsSite(it))
+            .toList(),
+        _ ->
+            new Survey(
+                (node, token) -> ask(node, "/v1/node/report", SurveyReport.class, token),
+                () -> NANOSECONDS.toMillis(System.nanoTime())));
   }
 
   @Override

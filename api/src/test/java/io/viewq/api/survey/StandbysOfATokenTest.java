@@ -19,6 +19,6 @@ final class StandbysOfATokenTest {
   }
 
   private static List<String> seenWith(ZonePrefix zones) {
-    return Stream.of("hq", "wh07", "wh070").filter(site -> Survey.overlaps(zones, site)).toList();
+    return Stream.of("hq", "wh07", "wh070").filter(zones::overlapsSite).toList();
   }
 }

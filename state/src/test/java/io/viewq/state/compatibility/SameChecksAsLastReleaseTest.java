@@ -8,6 +8,7 @@ import io.viewq.protocol.wire.Request;
 import io.viewq.protocol.wire.Write;
 import io.viewq.rows.RowWriter;
 import io.viewq.state.LogMessage;
+import io.viewq.state.LogReader;
 import io.viewq.state.RequestTiming;
 import io.viewq.state.tasks.Dice;
 import io.viewq.state.tasks.LogVersion;
@@ -22,6 +23,7 @@ import java.nio.file.Path;
 import java.util.EnumMap;
 import java.util.HashSet;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -29,8 +31,8 @@ import org.junit.jupiter.api.io.TempDir;
 
 /**
  * Holds the check of writes to that of release 0.4.0, which had protobuf parse every frame: the
- * same refusals to the letter, the same fingerprints, and messages that it reads as the same.
- * {@code -Dviewq.frames=N} tries more frames.
+ * same refusals to the letter, the same fingerprints, and messages that it reads as the same. This
+ * release must read all that either of them logs. {@code -Dviewq.frames=N} tries more frames.
  */
 class SameChecksAsLastReleaseTest {
   private static final int FRAMES = 60_000;
@@ -78,6 +80,10 @@ class SameChecksAsLastReleaseTest {
     assertThat(valid.request()).isEqualTo(Request.parseFrom(frame));
     assertThat(valid.formerFingerprint()).isEqualTo(released.formerFingerprintOf(old));
     assertThat(released.read(messageFor(valid))).isEqualTo(released.read(released.messageFor(old)));
+    // This release skips a command with a field that it does not expect, and 0.4.0 applies it.
+    for (byte[] message : List.of(messageFor(valid), released.messageFor(old))) {
+      assertThat(new LogReader().read(ByteBuffer.wrap(message))).isNotNull();
+    }
     assertThat(ValidRequest.of(valid.request()).isCopyOf(valid)).isTrue();
   }
 
