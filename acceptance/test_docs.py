@@ -92,6 +92,45 @@ class DocsTest(unittest.TestCase):
         (self.scratch / "orders.csv").write_text(transcript.split("$ ")[1].partition("\n")[2])
         self.replay(transcript)
 
+    def recipe(self, heading: str) -> str:
+        """The commands of one section, in order."""
+        section = (DOCS / "guide/recipes.md").read_text().split(f"## {heading}\n")[1]
+        (self.scratch / "recipe.md").write_text(section.split("\n## ")[0])
+        return "".join(self.examples(self.scratch / "recipe.md", "sh"))
+
+    def states(self, *tasks: str) -> list[str]:
+        return [self.cluster.get(f"/v1/zones/wh03/tasks/{task}")["state"] for task in tasks]
+
+    def test_after_a_short_pick_the_pack_waits_for_the_rest(self) -> None:
+        self.run_shell(self.recipe("A short pick"))
+        self.assertEqual(
+            self.states("o9-pick", "o9-rest", "o9-pack", "o9-ship"),
+            ["completed", "ready", "blocked", "blocked"],
+        )
+        self.finish("pick", "o9-rest")
+        self.assertEqual(self.states("o9-pack", "o9-ship"), ["ready", "blocked"])
+
+    def test_recurring_work_is_enqueued_once_a_round(self) -> None:
+        """The date is fixed, since midnight may come between the two runs."""
+        self.run_shell("date() { echo 2030-01-31; }\n" + self.recipe("Recurring work") * 2)
+        self.assertEqual(self.cluster.get("/v1/zones/wh03/queues/count")["ready"], 1)
+        self.finish("sweep", "sweep-1")
+        self.assertEqual(self.states("sweep-2"), ["delayed"])
+
+    def finish(self, queue: str, task: str) -> None:
+        (claim,) = json.loads(self.run_shell(f"viewq claim wh03 {queue} --json"))["tasks"]
+        self.run_shell(f"viewq complete wh03 {task} {claim['token']}")
+
+    def test_a_nightly_backup_replaces_old_ones(self) -> None:
+        (self.scratch / "site").mkdir()
+        shutil.copy(self.cluster.directory / "client.toml", self.scratch / "site")
+        old = self.scratch / "backups/old"
+        old.mkdir(parents=True)
+        os.utime(old, (0, 0))
+        self.run_shell(self.recipe("Nightly backups").replace("/srv/viewq", "."))
+        (backup,) = old.parent.iterdir()
+        viewq("backup", "--check", backup)
+
     def test_the_retry_recipe(self) -> None:
         (recipe,) = self.examples(DOCS / "api.md", "python")
         self.addCleanup(self.cluster.mend)

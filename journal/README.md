@@ -199,6 +199,7 @@ Start with [the flush](decisions/flush-and-primary-partition.md), [operation IDs
 - [Throughput, cost and disk, as measured before 0.2.0](measurements/measured-performance.md)
 - [What the fixes of 0.4.0 cost](measurements/cost-of-the-fixes.md)
 - [Where the time goes](measurements/where-the-time-goes.md)
+- [Which tests stand behind each promise](measurements/tests-by-promise.md)
 
 ## Bugs
 

@@ -145,7 +145,7 @@ Five virtual machines with 8 AMD EPYC cores and 32 GiB served the [warehouse loa
 | The store | 76 bytes a task |
 | Resident memory on a machine of 4 GiB | 1.5 GiB. That node took 5.1 cores, and its busiest groups fell behind by seconds |
 | Until a killed node is ready, under that load | 12 to 20 s, and once 109 s |
-| [Converting the store of 0.1.0](../../docs/internals/storage.md#converting-the-store-of-010), on eight busy cores | 36 minutes |
+| [Converting the store of 0.1.0](../../docs/operating/upgrading.md#from-030-or-earlier), on eight busy cores | 36 minutes |
 
 The longest waits are in the busiest zones, since one thread applies each group. The [journal](deep-backlog.md) has the runs, how they fell short of the full load, and the figures of 0.1.0.
 
