@@ -191,6 +191,7 @@ Start with [the flush](decisions/flush-and-primary-partition.md), [operation IDs
 - [Runs on many machines](measurements/real-machines.md)
 - [Seeds and fault runs before 0.2.0](measurements/measured-seeds-and-faults.md)
 - [Speed after the new modules and level 3](measurements/speed-after-the-modules.md)
+- [The bench's scenarios and their targets](measurements/scenario-targets.md)
 - [The checks that changed for 0.5.0](measurements/checks-changed-for-0.5.md)
 - [The figures of release 0.3.0](measurements/release-figures.md)
 - [The figures of releases 0.1.0 and 0.2.0](measurements/earlier-releases-figures.md)
