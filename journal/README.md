@@ -185,6 +185,7 @@ Start with [the flush](decisions/flush-and-primary-partition.md), [operation IDs
 
 - [A deep backlog, measured](measurements/deep-backlog.md)
 - [A standby behind a poor uplink](measurements/measured-standby.md)
+- [A thousand machines, with time to spare](measurements/a-thousand-machines.md)
 - [Failovers, stampedes and overload, as measured before 0.2.0](measurements/measured-failover.md)
 - [Five real machines, with a deep backlog](measurements/five-machines.md)
 - [Large clusters, as measured before 0.2.0](measurements/measured-scale.md)
