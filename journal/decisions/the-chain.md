@@ -126,3 +126,27 @@ Of 29 takeovers, 21 were away from any fault. They came from ten servers, eight 
 A sequencer that stands still for a few tens of milliseconds is replaced by design, and at those sites no wait passed 543 ms. None of these takeovers came at the moment of a cut.
 
 The run on 1,000 small machines was to follow only if the chain met its targets, so it was not made.
+
+## The steps of that run
+
+For real [sites](../../docs/operating/sites.md), the hosts have lines `server HOST RACK SITE`, `load HOST WEIGHT SITE` and `office HOST`. A site gets its load machines' weights as its share of the fleet.
+After `init` and `serve`, each machine writes to a directory of its own:
+
+```sh
+scripts/machines watch site HOST > watch.log &            # on every machine
+scripts/machines load site HOST --scenario external --devices 150000 --rate 180000 --zones 32 --backlog 300000000 --payload 40 \
+  --measure-from 2030-01-31T14:30:00Z --duration 5m > load.json &           # on each load machine
+
+# At head office:
+viewq bench --cluster site --scenario head-office --zones 32 --payload 40 --rate 18000 \
+  --measure-from 2030-01-31T14:29:00Z --duration 6m > office.txt &
+scripts/machines views site > before                      # once the backlog is loaded
+scripts/machines mark calm >> windows                     # at 14:30
+scripts/machines mark uplink HOST,HOST,HOST >> windows    # just before you cut those off together
+scripts/machines mark back >> windows                     # just before you bring them back
+scripts/machines views site > after
+
+scripts/machines report site results                      # with each machine's files in results/HOST
+```
+
+The report has each site's longest wait in each window, and the machines' round trips, pauses and stolen CPU. It fails on a wrong answer, a missing report, or a takeover that no fault explains.

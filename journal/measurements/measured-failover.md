@@ -8,7 +8,7 @@ under half a second with 40,000 devices. On one machine a silent node costs 252 
 On five machines with a lossy network it costs 309 ms in the median, but **6 of 20 trials passed half a second**.
 Figures that name no commit were measured at `6ff92d9` or before it, and so without [the cost of the later fixes](cost-of-the-fixes.md).
 
-![The longest wait in each 100 ms, as the busiest sequencer is cut off and returns 10 s later](../../docs/reference/failover-one.svg)
+![The longest wait in each 100 ms, as the busiest sequencer is cut off and returns 10 s later](failover-one.svg)
 
 | part of the wait | lasts |
 |---|---|
