@@ -36,3 +36,23 @@ The path for the first hour has about 6,000 words.
 
 The loss of a site was carried out on nine processes while its section was written. The old text did not say that queue settings and finished ids go too.
 It also allowed the temporary cluster any number of nodes, but `init` refuses three sites of one node unless it is given `--replicas 1`. The page now has the commands that worked.
+
+## The second cut, for 0.5.0
+
+A release later the manual was back at 52,250 words, in 41 pages of one folder. It was parted into a guide, operating, reference and internals. The five pages on connecting a program stayed beside the index, since programs take their examples from three of them.
+
+| change | where the facts are now |
+|---|---|
+| Tables whose cells were sentences became lists or prose | In place. `wc -w` had counted 3,300 table bars as words, so part of the gain is no gain for a reader |
+| Remarks on levels and old releases left a dozen pages | `operating/upgrading.md`. All other pages describe the newest level |
+| Defaults of the bench, and which option settles each refusal of `import` | `--help` and the messages, where they already were |
+| The bench's targets, and which test stands behind which promise | [Scenario targets](../measurements/scenario-targets.md) and [tests by promise](../measurements/tests-by-promise.md) |
+| The rules of a fault run | The comments of `Rule` |
+| Thresholds and helper classes in the internals | The code, and the decisions that the pages link to |
+| Figures for which a newer one exists | The measurements |
+
+With a glossary, a checklist and three recipes, that left under 38,000 words.
+
+The first draft lost more than was meant. Two comparisons with the old text found it: a script that listed each name in code type which no longer occurred, and a reading against a list of the promises. They brought back the clients' method names and about twenty short promises, such as that a session cannot be pickled. A shorter sentence most easily loses its "safe to repeat".
+
+Reading the code changed one recipe. A short pick's commands looked safe to repeat, but `cancel` refuses a task that is cancelled already, so the recipe now says to ignore that. `acceptance/test_docs.py` runs all three.
