@@ -331,6 +331,10 @@ class OpenApiTest(unittest.TestCase):
             eventually(lambda: "'current'" in str(self.call("getStandbys")))
             eventually(lambda: "'current'" in str(self.call("getOverview")))
             self.call("beginBackup", {"sites": True, "copy": True, "stale": True}, group=6)
+            self.assertIn("standby_nodes", self.call("getZone", zone="w"))
+            switch = {"action": "switch_site", "site": "w", "to": "e"}
+            self.call("changeCluster", {"change": switch})
+            eventually(lambda: "standby_nodes" in self.call("getCluster"))
 
     def tour_lost_history(self) -> None:
         """n1, which has the directory, goes back to before a move, and then loses its data."""

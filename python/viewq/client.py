@@ -8,7 +8,7 @@ from pathlib import Path
 from viewq import tls
 from viewq.credentials import Credentials
 from viewq.feed import EventPages, events_in, read_page
-from viewq.nodes import Nodes
+from viewq.nodes import Nodes, check_addresses
 from viewq.records import Event, EventPage
 from viewq.request import Request
 from viewq.transport import Transport
@@ -27,6 +27,7 @@ class Client:
         cluster_id: str = "",
         timeout_s: float | None = None,
         discover: bool = True,
+        standby_nodes: str | Sequence[str] = (),
     ) -> None:
         """Connects to nothing yet.
 
@@ -37,17 +38,21 @@ class Client:
             cluster_id: as in `client.toml`. Any other cluster then refuses this client.
             timeout_s: how long a call is tried, beyond a claim's wait. The default is for ever.
             discover: whether to learn of other nodes. Turn it off behind a load balancer.
+            standby_nodes: nodes at the site's standby, for a client that starts after its site
+                is lost. They are asked only while no other node answers.
         """
         if token and ca is None:
             raise ValueError("A token must not travel in plain text. Pass the cluster's `ca` too.")
         cluster_id = cluster_id.strip()
         if not (cluster_id.isascii() and cluster_id.isprintable()):
             raise ValueError("The cluster's id is not one line of ASCII. See `client.toml`.")
-        addresses = nodes.split(",") if isinstance(nodes, str) else nodes
+        if standby_nodes and not discover:
+            raise ValueError("`standby_nodes` needs `discover`. List a second balancer in `nodes`.")
+        check_addresses(spares := _addresses_in(standby_nodes or ()))
         if ca is not None and not isinstance(ca, ssl.SSLContext):
             ca = _trusting(ca)
-        known = Nodes([address.strip() for address in addresses], ca)
-        self._transport = Transport(known, Credentials(token, cluster_id), timeout_s, discover)
+        known, credentials = Nodes(_addresses_in(nodes), ca), Credentials(token, cluster_id)
+        self._transport = Transport(known, spares, credentials, timeout_s, discover)
 
     def zone(self, name: str) -> Zone:
         return Zone(self._transport, name)
@@ -98,6 +103,10 @@ class Client:
 
     def __exit__(self, *_: object) -> None:
         self.close()
+
+
+def _addresses_in(nodes: str | Sequence[str]) -> list[str]:
+    return [each.strip() for each in (nodes.split(",") if isinstance(nodes, str) else nodes)]
 
 
 def _trusting(authority: str | os.PathLike[str]) -> ssl.SSLContext:

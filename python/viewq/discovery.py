@@ -5,7 +5,7 @@ import math
 import threading
 import time
 import weakref
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Mapping, Sequence
 from typing import Any
 
 from viewq import background
@@ -13,6 +13,7 @@ from viewq.answer import NO_MAP, Answer, MapVersion
 from viewq.errors import ViewqError
 from viewq.nodes import Nodes
 from viewq.process import PerProcess
+from viewq.standby_site import StandbySite
 
 PATIENCE_S = 10.0
 
@@ -28,8 +29,16 @@ class Discovery:
     A client that makes no calls gets no answers, so it asks a small question now and then.
     """
 
-    def __init__(self, nodes: Nodes, get: Callable[[str], Answer]) -> None:
-        """`get` fetches a path, within `PATIENCE_S`."""
+    def __init__(
+        self,
+        nodes: Nodes,
+        standby_nodes: Sequence[str],
+        get: Callable[[str], Answer],
+        get_from: Callable[[Sequence[str], str], Answer],
+    ) -> None:
+        """`get` fetches a path within `PATIENCE_S`, and `get_from` does so from other nodes."""
+        self.standby_site = StandbySite(standby_nodes, self._ask_standby)
+        self._get_from = get_from
         self._nodes = nodes
         self._get = get
         self._zone_path: str | None = None
@@ -53,6 +62,8 @@ class Discovery:
     def note(self, seen: MapVersion) -> None:
         now, known = time.monotonic(), self._known
         self._last_answer = now
+        if seen != NO_MAP:  # A balancer answers for dead nodes too.
+            self.standby_site.note_answer()
         if seen != NO_MAP and self._idle_watch.get().acquire(blocking=False):
             # The thread must not keep a client alive that its program has dropped.
             alive = weakref.ref(self)
@@ -83,6 +94,13 @@ class Discovery:
             self._take(self._get(zone_path or "/v1/cluster"), seen, is_of_zone=bool(zone_path))
         self._not_before = time.monotonic() + _LEAST_INTERVAL_S
 
+    def _ask_standby(self, addresses: Sequence[str]) -> None:
+        zone_path = None if self._has_many_zones else self._zone_path
+        page = self._get_from(addresses, zone_path or "/v1/cluster")
+        is_news = page.map.cluster_id == self._known.cluster_id and page.map > self._known
+        if is_news or self._known == NO_MAP:
+            self._take(page, page.map, is_of_zone=bool(zone_path))
+
     def _take(self, page: Answer, seen: MapVersion, *, is_of_zone: bool) -> None:
         assert page.body is not None
         if page.map.cluster_id == self._known.cluster_id and page.map < self._known:
@@ -91,6 +109,7 @@ class Discovery:
         self._nodes.learn(addresses, page.map.cluster_id, _addresses_of(_nearby(page.body)))
         listed = zip(addresses, page.body["nodes"], strict=True)
         self._nodes.names = {address: node["node"] for address, node in listed if "node" in node}
+        self.standby_site.learned = _addresses_of(page.body.get("standby_nodes", []))
         if is_of_zone:
             self._nodes.favour(addresses)
         # The map may have changed between the page's body and its header.

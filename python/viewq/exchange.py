@@ -48,7 +48,8 @@ class Exchange:
         doubts: Doubts,
         request: Request,
         credentials: Credentials,
-        note_map: Callable[[MapVersion], None],
+        note_map: Callable[[MapVersion], None] = lambda _: None,
+        note_retry: Callable[[], None] = lambda: None,
     ) -> None:
         self._nodes = nodes
         self._doubts = doubts
@@ -57,6 +58,7 @@ class Exchange:
         self._check: Request | None = None
         self._credentials = credentials
         self._note_map = note_map
+        self._note_retry = note_retry
         self._rota = Rota(nodes)
         self._ended: Inbox[Attempt | None] = Inbox()
         self._copies: list[Attempt] = []
@@ -180,6 +182,7 @@ class Exchange:
         self._due = now + (self._hedge_s if is_claim else MAX_HEDGE_S)  # It shares a busy link.
 
     def _hedge(self, now: float, *, may_reuse: bool = True) -> None:
+        self._note_retry()
         place = self._rota.next()
         if self._copies:
             longest_s = MAX_HEDGE_S if self._copies[-1].is_connected else 2 * PROBE_INTERVAL_S

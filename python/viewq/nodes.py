@@ -27,6 +27,13 @@ _MAX_IDLE_CONNECTIONS = 128  # As many as a worker uses at once. One more closes
 _REDIAL_AFTER_S = 2.0  # A fleet's retries must not become a flood of handshakes.
 
 
+def check_addresses(addresses: Iterable[str]) -> None:
+    for address in addresses:
+        host, _, port = address.rpartition(":")
+        if not host or "/" in host or not port.isdecimal() or not 0 < int(port) < 1 << 16:
+            raise ValueError(f"Write a node as HOST:PORT, with its HTTP port, not {address!r}.")
+
+
 class Nodes:
     """Any thread may use it, and so may a signal handler or a child of `fork`.
 
@@ -35,10 +42,7 @@ class Nodes:
     """
 
     def __init__(self, addresses: Sequence[str], tls: ssl.SSLContext | None) -> None:
-        for address in addresses:
-            host, _, port = address.rpartition(":")
-            if not host or "/" in host or not port.isdecimal() or not 0 < int(port) < 1 << 16:
-                raise ValueError(f"Write a node as HOST:PORT, with its HTTP port, not {address!r}.")
+        check_addresses(addresses)
         if not addresses:
             raise ValueError("Name at least one node, as HOST:PORT.")
         self._given = list(dict.fromkeys(addresses))
@@ -58,6 +62,10 @@ class Nodes:
         self.is_behind_proxy = False
         self.calls = 0  # Under way.
         self.names: dict[str, str] = {}  # Of the members, by their addresses.
+
+    def others(self, addresses: Sequence[str]) -> "Nodes":
+        """Returns other nodes of this cluster, with connections of their own."""
+        return Nodes(addresses, self._tls)
 
     def places(self) -> list[Place]:
         """Returns where a request can go, beginning with the last place that answered."""

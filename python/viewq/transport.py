@@ -4,6 +4,7 @@ import contextlib
 import functools
 import math
 import time
+from collections.abc import Sequence
 from typing import Any
 
 from viewq import background, cancelling
@@ -24,12 +25,19 @@ _CLOSING_S = 2.0
 
 class Transport:
     def __init__(
-        self, nodes: Nodes, credentials: Credentials, timeout_s: float | None, discover: bool
+        self,
+        nodes: Nodes,
+        standby_nodes: Sequence[str],
+        credentials: Credentials,
+        timeout_s: float | None,
+        discover: bool,
     ) -> None:
         self._nodes = nodes
         self._credentials = credentials
         self._timeout_s = math.inf if timeout_s is None else timeout_s
-        self._discovery = Discovery(nodes, self._get) if discover else None
+        self._discovery = (
+            Discovery(nodes, standby_nodes, self._get, self._get_from) if discover else None
+        )
         # A child of `fork` must not hang up on its parent's calls.
         self._running: PerProcess[set[Exchange]] = PerProcess(set)
         self._doubts = PerProcess(lambda: Doubts(nodes, credentials))
@@ -91,7 +99,13 @@ class Transport:
         self.resolutions.clear()
 
     def _exchange(self, request: Request) -> Exchange:
-        return Exchange(self._nodes, self._doubts.get(), request, self._credentials, self._note)
+        doubts, credentials = self._doubts.get(), self._credentials
+        return Exchange(self._nodes, doubts, request, credentials, self._note, self._note_retry)
+
+    def _get_from(self, addresses: Sequence[str], path: str) -> Answer:
+        with contextlib.closing(self._nodes.others(addresses)) as nodes:
+            exchange = Exchange(nodes, self._doubts.get(), Request(path), self._credentials)
+            return exchange.run(time.monotonic() + PATIENCE_S)
 
     def _get(self, path: str) -> Answer:
         return self._run(Request(path), time.monotonic() + PATIENCE_S)
@@ -115,3 +129,7 @@ class Transport:
     def _note(self, seen: MapVersion) -> None:
         if self._discovery:
             self._discovery.note(seen)
+
+    def _note_retry(self) -> None:
+        if self._discovery:
+            self._discovery.standby_site.note_retry()

@@ -998,6 +998,7 @@ paths:
                 required: [nodes]
                 properties:
                   site: { type: string, description: Absent if the zone belongs to none. }
+                  standby_nodes: { $ref: "#/components/schemas/Addresses", description: "Those that keep its site's standby. While no replica answers, ask one for this page once a minute." }
                   nodes: { $ref: "#/components/schemas/Addresses" }
         default: { $ref: "#/components/responses/Error" }
 
@@ -1015,6 +1016,7 @@ paths:
                 allOf: [$ref: "#/components/schemas/Speaker"]
                 required: [retry_window_ms, nodes, groups]
                 properties:
+                  standby_nodes: { $ref: "#/components/schemas/Addresses", description: Those that keep the standby of this node's groups. }
                   retry_window_ms: { $ref: "#/components/schemas/Count" }
                   nodes: { $ref: "#/components/schemas/Addresses" }
                   groups: { type: array, items: { $ref: "#/components/schemas/Placement" } }
@@ -2023,6 +2025,7 @@ components:
                   added: { type: integer, format: int64, description: "The version that added it, if any did." }
                   kept_zones: { type: object, description: The group of each zone that stayed outside. }
                   last_number: { type: integer, format: int64, description: Its positions and claim tokens begin above this. }
+                  serves_at: { type: string, description: "The other site whose nodes have its groups, after a switch or a promotion." }
                   standby: { type: object, description: "Its `host`, `mbit` and `nodes`. While copies move, also the `former` nodes and the `awaited` ones. `switching` says that the groups are moving to the former ones." }
             planned_sites:
               description: Those that have been added, and have no groups yet.

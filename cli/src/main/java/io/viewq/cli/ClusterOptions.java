@@ -1,6 +1,7 @@
 package io.viewq.cli;
 
 import static io.viewq.admin.CommandException.usage;
+import static java.util.Objects.requireNonNullElse;
 
 import io.viewq.admin.FileErrors;
 import io.viewq.admin.connect.ClusterFinder;
@@ -39,6 +40,7 @@ public final class ClusterOptions {
       @Nullable Integer version,
       @Nullable String clusterId,
       @Nullable List<String> nodes,
+      @Nullable List<String> standbyNodes,
       @Nullable String ca,
       @Nullable String tokenFile) {}
 
@@ -91,11 +93,13 @@ public final class ClusterOptions {
       return nodes;
     }
     if (directory != null) {
-      List<String> listed = read(directory).nodes();
+      ClientFile file = read(directory);
+      List<String> listed = file.nodes();
       if (listed == null) {
         throw usage(directory.resolve(ClusterDirectory.CLIENT_FILE) + " has no 'nodes'");
       }
-      return listed;
+      List<String> spares = requireNonNullElse(file.standbyNodes(), List.of());
+      return Stream.concat(listed.stream(), spares.stream()).distinct().toList();
     }
     String listed = System.getenv(VARIABLE);
     return listed == null || listed.isBlank()
@@ -234,6 +238,9 @@ public final class ClusterOptions {
     }
     if (settings.nodes() != null) {
       settings.nodes().forEach(Address::parse);
+    }
+    if (settings.standbyNodes() != null) {
+      settings.standbyNodes().forEach(Address::parse);
     }
     return settings;
   }

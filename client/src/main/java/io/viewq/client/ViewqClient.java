@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 
@@ -133,6 +134,7 @@ public final class ViewqClient implements AutoCloseable {
   /** A client's settings. */
   public static final class Builder {
     private final List<Address> seeds = new ArrayList<>();
+    private List<Address> standbyNodes = new ArrayList<>();
     private @Nullable IoThreads threads;
     private @Nullable SSLContext trust;
     private @Nullable Supplier<String> token;
@@ -182,6 +184,15 @@ public final class ViewqClient implements AutoCloseable {
       return this;
     }
 
+    /**
+     * Names nodes at the site's standby, for a client that starts after its site is lost. One that
+     * has been served before knows them. They are asked only while no other node answers.
+     */
+    public Builder standbyNodes(List<String> nodes) {
+      this.standbyNodes = nodes.stream().map(Address::parse).collect(Collectors.toList());
+      return this;
+    }
+
     /** Runs the client on one of these threads, not on a thread of its own. */
     public Builder threads(IoThreads threads) {
       this.threads = threads;
@@ -220,6 +231,7 @@ public final class ViewqClient implements AutoCloseable {
       return new ViewqClient(
           new Settings(
               seeds,
+              standbyNodes,
               new Credentials(trust, token, clusterId),
               maxPending,
               standby,

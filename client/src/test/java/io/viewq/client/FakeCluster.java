@@ -56,6 +56,29 @@ final class FakeCluster implements AutoCloseable {
     map = map.toBuilder().setGroups(0, placement.addAllReplicas(List.of(replicas))).build();
   }
 
+  /** Has these nodes keep the group's standby. As in an excerpt, the map lists them only there. */
+  void keepStandbyOn(Integer... keepers) {
+    ClusterMap.Builder changed = map.toBuilder().clearNodes();
+    for (NodeAddress node : map.getNodesList()) {
+      if (List.of(keepers).contains(node.getNumber())) {
+        changed.setGroups(0, changed.getGroups(0).toBuilder().addStandbyNodes(node));
+      } else {
+        changed.addNodes(node);
+      }
+    }
+    map = changed.build();
+  }
+
+  /** Has one of the standby's nodes serve the group, in the next version of the map. */
+  void promoteAt(int keeper) {
+    map =
+        map.toBuilder()
+            .addAllNodes(map.getGroups(0).getStandbyNodesList())
+            .setGroups(0, GroupPlacement.newBuilder().addReplicas(keeper))
+            .setVersion(map.getVersion() + 1)
+            .build();
+  }
+
   /** Names the cluster. Nodes then check ids, and leave out a map that the client has. */
   void identify(String id) {
     map = map.toBuilder().setClusterId(id).setVersion(1).build();

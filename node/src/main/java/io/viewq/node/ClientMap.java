@@ -4,6 +4,7 @@ import io.viewq.cluster.config.ClusterConfig;
 import io.viewq.cluster.config.NodeConfig;
 import io.viewq.cluster.topology.GroupSplit;
 import io.viewq.cluster.topology.Member;
+import io.viewq.cluster.topology.Standbys;
 import io.viewq.cluster.topology.Topology;
 import io.viewq.group.NodeId;
 import io.viewq.protocol.Framing;
@@ -97,13 +98,7 @@ final class ClientMap {
             .setRetryWindowMs(cluster.retryWindow().toMillis())
             .setKeepFinishedMs(cluster.keepFinished().toMillis())
             .setVersion(source.version());
-    for (Member member : source.nodes()) {
-      map.addNodes(
-          NodeAddress.newBuilder()
-              .setNumber(member.node().number())
-              .setHost(member.address().host())
-              .setPort(member.address().port()));
-    }
+    source.nodes().forEach(member -> map.addNodes(addressOf(member)));
     map.addAllGroups(placements(source, 0, cluster.groups()));
     for (var site : source.sites()) {
       map.addSites(
@@ -133,9 +128,28 @@ final class ClientMap {
   }
 
   private static List<GroupPlacement> placements(Topology source, int first, int count) {
-    return IntStream.range(first, first + count)
-        .mapToObj(group -> source.replicasOf(group).stream().map(NodeId::number).toList())
-        .map(replicas -> GroupPlacement.newBuilder().addAllReplicas(replicas).build())
-        .toList();
+    return IntStream.range(first, first + count).mapToObj(it -> placement(source, it)).toList();
+  }
+
+  private static GroupPlacement placement(Topology source, int group) {
+    List<NodeId> replicas = source.replicasOf(group);
+    return GroupPlacement.newBuilder()
+        .addAllReplicas(replicas.stream().map(NodeId::number).toList())
+        .addAllStandbyNodes(
+            Standbys.of(source, source.siteOf(group)).stream()
+                .flatMap(standby -> standby.keepers().stream())
+                .filter(keeper -> !replicas.contains(keeper))
+                .flatMap(keeper -> source.find(keeper).stream())
+                .map(ClientMap::addressOf)
+                .toList())
+        .build();
+  }
+
+  private static NodeAddress addressOf(Member member) {
+    return NodeAddress.newBuilder()
+        .setNumber(member.node().number())
+        .setHost(member.address().host())
+        .setPort(member.address().port())
+        .build();
   }
 }

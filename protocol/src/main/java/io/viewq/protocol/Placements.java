@@ -2,10 +2,13 @@ package io.viewq.protocol;
 
 import io.viewq.protocol.wire.ClusterMap;
 import io.viewq.protocol.wire.GroupPlacement;
+import io.viewq.protocol.wire.NodeAddress;
 import io.viewq.protocol.wire.Site;
 import io.viewq.protocol.wire.SplitGroup;
+import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 
 /**
  * Finds groups in a whole {@link ClusterMap}, which lists all others apart from the shared ones.
@@ -26,6 +29,15 @@ public final class Placements {
     }
     map.getSplitGroupsList().forEach(child -> all.put(child.getGroup(), child.getPlacement()));
     return all;
+  }
+
+  /** Returns the nodes that keep the standby of the groups that the map's author serves. */
+  public static List<NodeAddress> standbyNodesOfAuthor(ClusterMap map) {
+    return all(map).values().stream()
+        .filter(group -> group.getReplicasList().contains(map.getNode()))
+        .flatMap(group -> group.getStandbyNodesList().stream())
+        .distinct()
+        .collect(Collectors.toList());
   }
 
   /** Takes the number of a group that has zones. */

@@ -2,6 +2,8 @@ package io.viewq.simulator;
 
 import io.viewq.cluster.config.ConfigException;
 import io.viewq.cluster.topology.MapChange;
+import io.viewq.cluster.topology.Standby;
+import io.viewq.cluster.topology.Standbys;
 import io.viewq.group.NodeId;
 import io.viewq.simulator.cluster.EditedRegistry;
 import io.viewq.simulator.cluster.Setup;
@@ -9,7 +11,10 @@ import io.viewq.simulator.core.Dice;
 import io.viewq.simulator.core.World;
 import java.util.List;
 
-/** A seed's operator, who adds, changes and removes standbys, and moves the nodes beneath them. */
+/**
+ * A seed's operator, who adds, changes, switches to and removes standbys, and moves the nodes
+ * beneath them.
+ */
 final class StandbyOrders {
   private static final int RETRY_MILLIS = 500;
 
@@ -44,6 +49,10 @@ final class StandbyOrders {
     for (int left = dice.between(0, 2); left > 0; left--) {
       world.scheduler().afterMillis(dice.between(0, millis), this::swapInSpare);
     }
+    for (int left = dice.between(-1, 4); left > 0; left--) {
+      String site = dice.pick(sites.subList(0, 2));
+      world.scheduler().afterMillis(dice.between(0, millis), () -> switchSite(site));
+    }
   }
 
   /** The cluster's level may have yet to rise. */
@@ -51,6 +60,15 @@ final class StandbyOrders {
     if (!give(new MapChange.AddStandby(site, host, /* mbit= */ 1, dice.between(1, setup.size())))
         && world.scheduler().nowMillis() + RETRY_MILLIS < endMillis) {
       world.scheduler().afterMillis(RETRY_MILLIS, () -> add(site, host));
+    }
+  }
+
+  /** It looks at no lag, so newcomers also begin from old copies, or from none. */
+  private void switchSite(String site) {
+    Standby standby = Standbys.of(registry.map(), site).orElse(null);
+    if (standby != null) {
+      give(new MapChange.AddStandby(site, standby.host(), standby.mbit(), setup.size()));
+      give(new MapChange.SwitchSite(site, standby.host()));
     }
   }
 

@@ -128,6 +128,7 @@ final class NodePages {
           placement(json.put("zone", zone), group, map);
           zones.siteOf(group).ifPresent(site -> json.put("site", site));
           json.objects("nodes", nodes, NodePages::address);
+          standbyNodes(json, Placements.of(map, group).getStandbyNodesList());
         });
   }
 
@@ -144,6 +145,7 @@ final class NodePages {
           if (map.getSitesCount() > 0) {
             json.objects("sites", SiteSummary.allIn(map), NodePages::site);
           }
+          standbyNodes(json, Placements.standbyNodesOfAuthor(map));
         });
   }
 
@@ -291,6 +293,12 @@ final class NodePages {
 
   private JsonWriter ownName(JsonWriter json) {
     return json.put("node", nameOf(backend.clusterMap().getNode()));
+  }
+
+  private static void standbyNodes(JsonWriter json, List<NodeAddress> nodes) {
+    if (!nodes.isEmpty()) {
+      json.objects("standby_nodes", nodes, NodePages::address);
+    }
   }
 
   private static void address(JsonWriter json, NodeAddress node) {

@@ -97,6 +97,13 @@ final class KnownMap {
     return map.getNodesList().stream().map(NodeAddress::getNumber).collect(Collectors.toList());
   }
 
+  /** Returns the nodes that keep the standby of the site that the map came from. */
+  List<NodeAddress> standbyNodes() {
+    return map.hasExcerpt()
+        ? map.getGroups(0).getStandbyNodesList()
+        : Placements.standbyNodesOfAuthor(map);
+  }
+
   @Nullable Address addressOf(int node) {
     for (NodeAddress address : map.getNodesList()) {
       if (address.getNumber() == node) {

@@ -43,7 +43,10 @@ final class Prober {
 
   private void round() {
     routes.removeIf(route -> !hasCalls.getAsBoolean() || route.isHeard());
-    routes.forEach(route -> route.probe(SILENT_PATIENCE * hedgeDelay.millis()));
+    for (Route route : routes) {
+      route.probe(SILENT_PATIENCE * hedgeDelay.millis());
+      route.standbySite.onSilence();
+    }
     if (!routes.isEmpty()) {
       scheduleRound();
     }

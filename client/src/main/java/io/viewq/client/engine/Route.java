@@ -41,6 +41,7 @@ final class Route {
   private long looksBeyondUntil = Long.MIN_VALUE;
   private long crowdedUntil = Long.MIN_VALUE;
 
+  final StandbySite standbySite = new StandbySite();
   long usedAt;
   int mapVersion;
 
@@ -330,6 +331,7 @@ final class Route {
     avoidedUntil.remove(link);
     lastServer = link;
     pace.onServed(replicas);
+    standbySite.onHeard();
   }
 
   /** Opens, or keeps open, the links to the sequencer and to a standby. */

@@ -5,6 +5,7 @@ import static java.util.Comparator.comparingLong;
 import io.viewq.client.io.EventLoop;
 import io.viewq.protocol.wire.ClusterMap;
 import io.viewq.protocol.wire.GroupPlacement;
+import io.viewq.protocol.wire.NodeAddress;
 import io.viewq.protocol.wire.Request;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -15,6 +16,7 @@ import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +36,7 @@ final class Router {
   private final boolean keepsStandby;
   private final Map<Address, Link> links = new HashMap<>();
   private final List<Link> seeds = new ArrayList<>();
+  private final List<Link> givenStandbyNodes = new ArrayList<>();
   private final Map<Integer, Route> routes = new HashMap<>();
   private final int givenSeeds;
   private final Route bootstrap;
@@ -52,10 +55,14 @@ final class Router {
     for (Address seed : settings.seeds) {
       seeds.add(links.computeIfAbsent(seed, this::newGivenLink));
     }
+    for (Address node : settings.standbyNodes) {
+      givenStandbyNodes.add(links.computeIfAbsent(node, this::newGivenLink));
+    }
     Collections.shuffle(seeds, ThreadLocalRandom.current());
     this.givenSeeds = seeds.size();
     this.standbyTimer = new StandbyTimer(loop, this::replaceStandbys);
     this.bootstrap = new Route(seeds, /* keepsStandby= */ false);
+    bootstrap.standbySite.setNodes(givenStandbyNodes);
   }
 
   /** Whether a request for the zone could go only to a seed, for want of the map. */
@@ -99,6 +106,7 @@ final class Router {
       mapVersion++;
       if (map.version() != versionBefore) {
         renewSeeds();
+        bootstrap.standbySite.setNodes(standbyLinks(map.standbyNodes()));
       }
     } else if (isNewCluster) {
       from.ping();
@@ -110,6 +118,7 @@ final class Router {
     map.forget();
     routes.clear();
     seeds.subList(givenSeeds, seeds.size()).clear();
+    bootstrap.standbySite.setNodes(givenStandbyNodes);
     links.values().stream().filter(link -> !link.isGiven()).forEach(Link::close);
     links.values().removeIf(link -> !link.isGiven());
   }
@@ -205,6 +214,7 @@ final class Router {
       }
     }
     route.setReplicas(replicas);
+    route.standbySite.setNodes(standbyLinks(placement.getStandbyNodesList()));
     boolean isNew = route.mapVersion == 0;
     route.mapVersion = mapVersion;
     // A hint came from a node that had just served the group, which the map's author may not have.
@@ -214,6 +224,16 @@ final class Router {
       onSequencerHint(route, likelySequencer(placement));
     }
     route.warmUp(isNew ? Link::want : Link::wantEventually);
+  }
+
+  private List<Link> standbyLinks(List<NodeAddress> listed) {
+    Stream<Link> learned =
+        listed.stream()
+            .map(node -> new Address(node.getHost(), node.getPort()))
+            .map(address -> links.computeIfAbsent(address, this::newLearnedLink));
+    return Stream.concat(learned, givenStandbyNodes.stream())
+        .distinct()
+        .collect(Collectors.toList());
   }
 
   /** Each client has an order of its own for the nodes, which outlasts changes of the map. */

@@ -74,10 +74,15 @@ public final class Standbys {
     // Two sites may share nodes, so a seat there may be one that the group has for its own site.
     List<String> places = Placement.without(placesOf(map, site), placesOf(map, home));
     List<NodeId> seats = map.replicasOf(group);
-    int elsewhere = countOutside(map, places, seats);
     boolean isOfSharedLine =
         SplitLineage.of(map, group).line().stream().anyMatch(it -> map.siteOf(it).isEmpty());
-    return isOfSharedLine ? Majority.spare(elsewhere, seats.size()) < 0 : elsewhere < seats.size();
+    return places.stream()
+        .map(place -> countOutside(map, place, seats))
+        .anyMatch(
+            elsewhere ->
+                isOfSharedLine
+                    ? Majority.spare(elsewhere, seats.size()) < 0
+                    : elsewhere < seats.size());
   }
 
   /** Returns the sites that may have seats of that one's groups. */
@@ -246,13 +251,13 @@ public final class Standbys {
 
   private static boolean directoryOutlives(Topology map, String site) {
     List<NodeId> seats = map.group(map.directory()).target();
-    return Majority.spare(countOutside(map, List.of(site), seats), seats.size()) >= 0;
+    return Majority.spare(countOutside(map, site, seats), seats.size()) >= 0;
   }
 
-  private static int countOutside(Topology map, List<String> sites, List<NodeId> nodes) {
+  private static int countOutside(Topology map, String site, List<NodeId> nodes) {
     return (int)
         nodes.stream()
-            .filter(node -> map.find(node).filter(it -> sites.contains(it.site())).isEmpty())
+            .filter(node -> map.find(node).filter(it -> it.site().equals(site)).isEmpty())
             .count();
   }
 

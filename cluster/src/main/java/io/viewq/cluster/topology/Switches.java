@@ -1,11 +1,13 @@
 package io.viewq.cluster.topology;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.toSet;
 
 import io.viewq.cluster.config.ConfigException;
 import io.viewq.group.NodeId;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /**
@@ -18,12 +20,18 @@ public record Switches(int replicas) {
     return Standbys.of(map, site).filter(Standby::switching).isPresent();
   }
 
-  /** Returns the site's groups that have a seat or a newcomer elsewhere than at its place. */
+  /**
+   * Returns the groups that a switch waits for: the site's own, until they are all at its place,
+   * and those that are moving to another site, until they have left the old one.
+   */
   public static List<Integer> groupsToMove(Topology map, String site) {
-    return map.dataGroups()
-        .filter(group -> map.siteOf(group).equals(site))
-        .filter(group -> !isAllAt(map, map.placeOf(group), map.group(group).assignment().nodes()))
-        .boxed()
+    String origin = Standbys.of(map, site).map(Standby::host).orElse("");
+    return Standbys.groupsOf(map, site).stream()
+        .filter(
+            group ->
+                map.siteOf(group).equals(site)
+                    ? !sitesOf(map, map.group(group)).equals(Set.of(map.placeOf(group)))
+                    : sitesOf(map, map.group(group)).contains(origin))
         .toList();
   }
 
@@ -106,15 +114,13 @@ public record Switches(int replicas) {
   }
 
   private static boolean spansSites(Topology map, Placement group) {
-    return group.assignment().nodes().stream().map(it -> siteOf(map, it)).distinct().count() > 1;
+    return sitesOf(map, group).size() > 1;
   }
 
-  private static boolean isAllAt(Topology map, String site, List<NodeId> nodes) {
-    return nodes.stream().allMatch(node -> siteOf(map, node).equals(site));
-  }
-
-  private static String siteOf(Topology map, NodeId node) {
-    return map.find(node).map(Member::site).orElse("");
+  private static Set<String> sitesOf(Topology map, Placement group) {
+    return group.assignment().nodes().stream()
+        .map(node -> map.find(node).map(Member::site).orElse(""))
+        .collect(toSet());
   }
 
   /** Spreads the site's groups over those nodes. No other group moves for that. */

@@ -125,7 +125,7 @@ final class Mover {
       host.peek().setBackupHolder(loans.holderFor(host.group()));
       RosterStatus status = host.peek().rosterStatus();
       if (status.departed()) {
-        running.evict(host);
+        running.copies().evict(host);
       } else if (isOfFormerFounders(host, status)) {
         node.founded().withdraw(host.group());
         running.evict(host);

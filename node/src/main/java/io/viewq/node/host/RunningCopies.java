@@ -137,6 +137,33 @@ public final class RunningCopies {
     keepTicking();
   }
 
+  /**
+   * Stops a replica that has departed. If this node is to keep a copy of its group, that goes on
+   * from the state, which has only stable entries. The vote and the rest of the log go with the
+   * journal.
+   */
+  void evict(ReplicaHost replica) {
+    int group = replica.group();
+    HostedGroup hosted = running.group(group);
+    if (!covered.contains(group)
+        || isMovingHere(group)
+        || hosted == null
+        || hosted.failure().isPresent()
+        || hosted.isSuperseded()
+        || replica.peek().delivered().view().filter(it -> !Split.isBackup(it)).isEmpty()) {
+      running.evict(replica);
+    } else {
+      running.evict(replica, Dispatcher::writeBack, () -> dropJournal(group, () -> succeed(group)));
+    }
+  }
+
+  private void succeed(int group) {
+    LOG.info("group {} has left this node, which keeps its data as the standby's copy", group);
+    start(group, OptionalLong.empty());
+    work.follow(map, copies.values());
+    keepTicking();
+  }
+
   /** Whether a copy that is about to become a replica may yet fork that group. */
   boolean mayYetFork(int child) {
     return map.splitOf(child)
@@ -266,23 +293,19 @@ public final class RunningCopies {
    * state without a journal is that of a blank replica.
    */
   private void handOver(int group) {
+    dropJournal(
+        group,
+        () -> {
+          release(group);
+          LOG.info("group {} is moving here, and begins from the standby's copy", group);
+          onHandedOver.accept(group);
+        });
+  }
+
+  private void dropJournal(int group, Runnable next) {
     then(
         node.storage().flushStores(),
-        () ->
-            node.log()
-                .drop(
-                    group,
-                    () ->
-                        ordering
-                            .loop()
-                            .execute(
-                                () -> {
-                                  release(group);
-                                  LOG.info(
-                                      "group {} is moving here, and begins from the standby's copy",
-                                      group);
-                                  onHandedOver.accept(group);
-                                })));
+        () -> node.log().drop(group, () -> ordering.loop().execute(next)));
   }
 
   private void delete(int group) {

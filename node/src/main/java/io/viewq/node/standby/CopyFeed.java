@@ -2,6 +2,8 @@ package io.viewq.node.standby;
 
 import static java.util.Comparator.comparing;
 
+import io.viewq.api.backend.StandbyHealth;
+import io.viewq.group.Assignment;
 import io.viewq.group.Clock;
 import io.viewq.group.NodeId;
 import io.viewq.group.copy.Copy;
@@ -55,6 +57,7 @@ final class CopyFeed {
   private final Map<NodeId, StandbyMessage> refusals = new TreeMap<>();
 
   private List<NodeId> replicas = List.of();
+  private List<NodeId> nodesOfGroup = List.of();
   private int turn;
   private @Nullable CopyTransfer transfer;
   private @Nullable NodeId refusedDonor;
@@ -62,6 +65,7 @@ final class CopyFeed {
   private long nextAskMillis = Long.MIN_VALUE;
   private long sparedAtMillis = Long.MIN_VALUE / 2;
   private long probedAtMillis = Long.MIN_VALUE / 2;
+  private boolean bypassesKeepers;
   private boolean isMending;
   private boolean hasBeenMended;
   private Optional<String> failure = Optional.empty();
@@ -88,10 +92,16 @@ final class CopyFeed {
     return kept;
   }
 
-  /** Takes the group's seats, in the order in which they prefer to be the sequencer. */
-  void setReplicas(List<NodeId> seats) {
-    replicas = seats.reversed();
-    refusals.keySet().retainAll(seats);
+  /** Takes where the group is. It asks the preferred sequencer last. */
+  void follow(Assignment assignment) {
+    replicas = assignment.lineup().replicas().reversed();
+    nodesOfGroup = assignment.nodes();
+    refusals.keySet().retainAll(replicas);
+  }
+
+  /** Whether it is the one that asks the site for this group. */
+  boolean isPulling() {
+    return keepers.pulls(nodesOfGroup);
   }
 
   /** Returns when it last had its turn. */
@@ -149,7 +159,8 @@ final class CopyFeed {
         || !copy.hasRoomForEntries()) {
       return;
     }
-    Keepers.Neighbour best = keepers.best(kept.group()).orElse(null);
+    bypassesKeepers &= lacksLittle();
+    Keepers.Neighbour best = bypassesKeepers ? null : keepers.best(kept.group()).orElse(null);
     int lead = best == null ? -1 : best.held().end().compareTo(copy.end());
     if (best != null && (lead > 0 || (lead == 0 && copy.isFaulty()))) {
       pull(new Source(best.node(), /* isAtSite= */ false));
@@ -159,9 +170,14 @@ final class CopyFeed {
       best.held().digests().ifPresent(copy::compareWith);
       best.held().goal().ifPresent(goal -> copy.expect(goal, best.toldAtMillis()));
     }
-    if (keepers.isPulling()) {
+    if (isPulling() || bypassesKeepers) {
       pull(new Source(replicas.get(turn % replicas.size()), /* isAtSite= */ true));
     }
+  }
+
+  /** Whether its missing entries cost the uplink less than a snapshot would cost the keepers. */
+  private boolean lacksLittle() {
+    return !copy.isEmpty() && !copy.isFaulty() && copy.lagMillis() < StandbyHealth.CURRENT_MILLIS;
   }
 
   private void pull(Source source) {
@@ -185,13 +201,15 @@ final class CopyFeed {
     if (answer instanceof Entries entries) {
       append(source, after, entries, sentAtMillis);
     } else if (!source.isAtSite()) {
-      if (answer instanceof StandbyMessage.Gone) {
+      // The log of a keeper that was a replica a moment ago begins just after this copy's end.
+      bypassesKeepers = answer instanceof StandbyMessage.Gone && lacksLittle();
+      if (answer instanceof StandbyMessage.Gone && !bypassesKeepers) {
         beginTransfer(source);
       }
     } else {
       refusals.put(source.node(), answer);
       turn++;
-      if (refusals.size() >= replicas.size()) {
+      if (refusals.size() >= replicas.size() && !bypassesKeepers) {
         // No replica has the entries, not even in its spool.
         replicas.stream()
             .filter(node -> refusals.get(node) instanceof StandbyMessage.Gone)
@@ -222,6 +240,7 @@ final class CopyFeed {
     }
     if (!answer.entries().isEmpty() || answer.goal().isPresent()) {
       refusals.clear();
+      bypassesKeepers = false;
     } else {
       refusals.put(source.node(), answer);
     }
@@ -239,7 +258,7 @@ final class CopyFeed {
   }
 
   private void follow(CopyTransfer current) {
-    if (kept.obstacle().isPresent() || (current.source().isAtSite() && !keepers.isPulling())) {
+    if (kept.obstacle().isPresent() || (current.source().isAtSite() && !isPulling())) {
       current.abandon();
     } else if (link.isAsking()) {
       return;

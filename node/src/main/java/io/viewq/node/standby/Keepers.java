@@ -72,6 +72,19 @@ final class Keepers {
     return isPulling;
   }
 
+  /**
+   * Whether this keeper pulls a group from the site. A node that the group is moving to or from has
+   * no copy, so if the puller is one, the first keeper that is none does it instead.
+   */
+  boolean pulls(List<NodeId> nodesOfGroup) {
+    List<NodeId> answering = othersThat(_ -> true);
+    return isPulling
+        || (othersThat(Standing::isPulling).stream().anyMatch(nodesOfGroup::contains)
+            && order.stream()
+                .takeWhile(node -> !node.equals(self))
+                .allMatch(node -> nodesOfGroup.contains(node) || !answering.contains(node)));
+  }
+
   Standing standingWith(Map<Integer, Held> copies) {
     return new Standing(isPulling, hindered, copies);
   }

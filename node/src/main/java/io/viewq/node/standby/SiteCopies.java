@@ -4,6 +4,7 @@ import static java.util.Comparator.comparingLong;
 
 import io.viewq.api.backend.CopyState;
 import io.viewq.cluster.topology.MapChange;
+import io.viewq.cluster.topology.Member;
 import io.viewq.cluster.topology.Standby;
 import io.viewq.cluster.topology.Standbys;
 import io.viewq.cluster.topology.Topology;
@@ -14,6 +15,7 @@ import io.viewq.node.standby.StandbyMessage.Held;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.LongAdder;
@@ -65,7 +67,9 @@ final class SiteCopies {
     movingHere =
         groups.stream().filter(it -> map.group(it).assignment().names(node.self())).toList();
     isAwaited = standby.awaited().contains(node.self());
-    keepers.setNodes(standby.keepers());
+    // During a switch both sides have keepers, and each has its own puller.
+    keepers.setNodes(
+        standby.keepers().stream().filter(it -> siteOf(it).equals(siteOf(node.self()))).toList());
     shared.budget().setRate(standby.bytesPerSecond());
     for (CopyFeed feed : List.copyOf(feeds.values())) {
       if (!copies.contains(feed.kept())) {
@@ -76,8 +80,12 @@ final class SiteCopies {
     for (KeptCopy kept : copies) {
       feeds
           .computeIfAbsent(kept.group(), _ -> newFeed(kept))
-          .setReplicas(map.replicasOf(kept.group()));
+          .follow(map.group(kept.group()).assignment());
     }
+  }
+
+  private Optional<String> siteOf(NodeId keeper) {
+    return map.find(keeper).map(Member::site);
   }
 
   private CopyFeed newFeed(KeptCopy kept) {
@@ -92,14 +100,12 @@ final class SiteCopies {
 
   void tick() {
     int stopped = (int) feeds.values().stream().filter(it -> it.obstacle().isPresent()).count();
-    keepers.tick(stopped + movingHere.size(), transfers(/* isAtSite= */ true) > 0);
+    keepers.tick(stopped, transfers(/* isAtSite= */ true) > 0);
     step();
     long nowMillis = node.clock().monotonicMillis();
     if (nowMillis - toldAtMillis >= NEEDS_MILLIS) {
       toldAtMillis = nowMillis;
-      if (keepers.isPulling()) {
-        tellNeeds();
-      }
+      tellNeeds();
       if (isAwaited && isFilled()) {
         node.maps().report(new MapChange.Filled(site, node.self()));
       }
@@ -134,7 +140,7 @@ final class SiteCopies {
     Map<NodeId, Map<Integer, Long>> byNode = new TreeMap<>();
     feeds.forEach(
         (group, feed) -> {
-          for (NodeId replica : map.replicasOf(group)) {
+          for (NodeId replica : feed.isPulling() ? map.replicasOf(group) : List.<NodeId>of()) {
             byNode.computeIfAbsent(replica, _ -> new TreeMap<>()).put(group, feed.neededAfter());
           }
         });

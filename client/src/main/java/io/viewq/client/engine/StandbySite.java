@@ -1,0 +1,54 @@
+package io.viewq.client.engine;
+
+import io.viewq.client.io.EventLoop;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The nodes at which a route's groups would serve if their site were lost. While none of its own
+ * nodes answers, one of these is asked for the map now and then. They get no other request, since a
+ * whole fleet's retries would fill the site's uplink.
+ */
+final class StandbySite {
+  private static final long EARLIEST_MILLIS = 2_000;
+  private static final long LATEST_MILLIS = 10_000;
+
+  /** After an answer, the next question takes this long at least, and twice as long at most. */
+  private static final long INTERVAL_MILLIS = 30_000;
+
+  /** A node that has not answered by then is passed over. Dialling one costs it nothing. */
+  private static final long PATIENCE_MILLIS = 5_000;
+
+  private List<Link> nodes = Collections.emptyList();
+  private int turn = ThreadLocalRandom.current().nextInt(1 << 16);
+  private @Nullable Link asked;
+  private long askedAt;
+  private long dueAt = EventLoop.NEVER;
+
+  void setNodes(List<Link> nodes) {
+    this.nodes = nodes;
+  }
+
+  /** Call it again and again while none of the route's own nodes is heard. */
+  void onSilence() {
+    long now = EventLoop.now();
+    boolean isUnanswered =
+        asked != null && asked.heardAt() < askedAt && now - askedAt >= PATIENCE_MILLIS;
+    if (dueAt == EventLoop.NEVER) {
+      dueAt = now + ThreadLocalRandom.current().nextLong(EARLIEST_MILLIS, LATEST_MILLIS);
+    } else if (!nodes.isEmpty() && (now >= dueAt || isUnanswered)) {
+      asked = nodes.get(Math.floorMod(turn++, nodes.size()));
+      askedAt = now;
+      dueAt = now + ThreadLocalRandom.current().nextLong(INTERVAL_MILLIS, 2 * INTERVAL_MILLIS);
+      asked.want();
+      asked.ping();
+    }
+  }
+
+  void onHeard() {
+    asked = null;
+    dueAt = EventLoop.NEVER;
+  }
+}

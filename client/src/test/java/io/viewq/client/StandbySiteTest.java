@@ -1,0 +1,50 @@
+package io.viewq.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.viewq.client.FakeNode.Received;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** The site has nodes 1 to 3, and its standby 4 and 5. */
+class StandbySiteTest extends ScriptedTest {
+  private static final Duration HEDGE = Duration.ofMillis(50);
+
+  @BeforeEach
+  void giveTheSiteAStandby() {
+    cluster.identify("c");
+    cluster.keepStandbyOn(4, 5);
+  }
+
+  @Test
+  void aCallFindsThePromotedSiteThroughTheMap() throws Exception {
+    Session session = open(cluster.client().minHedgeDelay(HEDGE));
+    assertThat(cluster.node(4).connections() + cluster.node(5).connections()).isZero();
+
+    List.of(1, 2, 3).forEach(node -> cluster.node(node).silent = true);
+    cluster.node(5).kill();
+    cluster.promoteAt(4);
+    var cancel = session.cancel("t").start();
+
+    cluster.next(copy -> copy.node().number == 4 && isWrite(copy)).answer(cancelled());
+    assertThat(cancel.get()).isNotNull();
+  }
+
+  @Test
+  void aNewClientFindsItThroughTheNodesThatItWasGiven() {
+    List.of(1, 2, 3).forEach(node -> cluster.node(node).kill());
+    cluster.promoteAt(4);
+
+    Session session =
+        open(
+            cluster.client().minHedgeDelay(HEDGE).standbyNodes(List.of(cluster.node(5).address())));
+
+    assertThat(session.worker()).isEqualTo("robot");
+  }
+
+  private static boolean isWrite(Received copy) {
+    return copy.request().hasWrite();
+  }
+}

@@ -1,0 +1,61 @@
+"""The site is the first node, and its standby the second."""
+
+import dataclasses
+import unittest.mock
+
+import viewq
+from scripted import LOST, OPENED, ScriptedTest, Step, eventually
+
+
+class StandbySiteTest(ScriptedTest):
+    def setUp(self) -> None:
+        super().setUp()
+        self.enterContext(unittest.mock.patch("viewq.standby_site._FIRST_S", (0, 0)))
+        self.enterContext(unittest.mock.patch("viewq.standby_site._INTERVAL_S", (0.1, 0.1)))
+
+    def place_zone(self, version: str, *, at: int, standby: int) -> None:
+        nodes, spares = ([{"host": "127.0.0.1", "port": self.ports[it]}] for it in (at, standby))
+        page = {"nodes": nodes, "standby_nodes": spares}
+        self.script.placement = Step(body=page, headers=f"Viewq-Map: {version}\r\n")
+
+    def open(self, client: viewq.Client) -> viewq.Session:
+        self.play(dataclasses.replace(OPENED, headers="Viewq-Map: c:1\r\n"))
+        return self.enterContext(client).zone("z").open_session("w")
+
+    def session_that_knows_the_standby(self, timeout_s: float) -> viewq.Session:
+        self.place_zone("c:1", at=0, standby=1)
+        client = viewq.Client(self.nodes[0], timeout_s=timeout_s)
+        session = self.open(client)
+        discovery = client._transport._discovery
+        eventually(lambda: discovery and discovery.standby_site.learned)
+        self.script.fixed[self.ports[0]] = LOST
+        return session
+
+    def test_a_call_finds_the_promoted_site_through_the_map(self) -> None:
+        session = self.session_that_knows_the_standby(timeout_s=20)
+        self.place_zone("c:2", at=1, standby=0)
+        seen = self.play(Step(headers="Viewq-Map: c:2\r\n"))
+
+        self.assertEqual(session.cancel("a").state, "ready")
+        self.assertEqual(seen[-1].port, self.ports[1])
+
+    def test_a_standby_that_is_not_promoted_gets_no_call(self) -> None:
+        session = self.session_that_knows_the_standby(timeout_s=3)
+        seen = self.play(Step())
+
+        self.assertRaises(viewq.OutcomeUnknownError, session.cancel, "a")
+        self.assertEqual({each.port for each in seen}, {self.ports[0]})
+
+    def test_a_new_client_finds_it_through_the_nodes_that_it_was_given(self) -> None:
+        self.script.fixed[self.ports[0]] = LOST
+        self.place_zone("c:2", at=2, standby=0)
+
+        self.open(viewq.Client(self.nodes[0], standby_nodes=self.nodes[1], timeout_s=20))
+
+        self.assertEqual(self.script.seen[-1].port, self.ports[2])
+
+    def test_wrong_settings_are_refused_at_once(self) -> None:
+        with self.assertRaisesRegex(ValueError, "HOST:PORT"):
+            viewq.Client(self.nodes, standby_nodes="hq")
+        with self.assertRaisesRegex(ValueError, "discover"):
+            viewq.Client(self.nodes, standby_nodes=self.nodes, discover=False)

@@ -1,0 +1,42 @@
+"""Finds a site that has been promoted elsewhere, while none of its own nodes answers."""
+
+import contextlib
+import math
+import random
+import time
+from collections.abc import Callable, Sequence
+
+from viewq import background
+from viewq.errors import ViewqError
+
+_FIRST_S = (2.0, 10.0)
+_INTERVAL_S = (30.0, 60.0)
+
+
+class StandbySite:
+    """Asks the standby's nodes for the map now and then. Like `Nodes` it takes no lock.
+
+    They get no other request, since a whole fleet's retries would fill the site's uplink.
+    """
+
+    def __init__(self, given: Sequence[str], ask: Callable[[list[str]], None]) -> None:
+        """`ask` fetches the map from one of those nodes, or raises a `ViewqError`."""
+        self._given = list(given)
+        self._ask = ask
+        self._due = math.inf
+        self.learned: list[str] = []
+
+    def note_answer(self) -> None:
+        self._due = math.inf
+
+    def note_retry(self) -> None:
+        now = time.monotonic()
+        if self._due == math.inf:
+            self._due = now + random.uniform(*_FIRST_S)
+        elif now >= self._due and (nodes := self.learned + self._given):
+            self._due = now + random.uniform(*_INTERVAL_S)
+            background.start(lambda: self._try(nodes))
+
+    def _try(self, nodes: list[str]) -> None:
+        with contextlib.suppress(ViewqError):  # The uplink may be down too.
+            self._ask(nodes)
