@@ -6,6 +6,7 @@ import io.viewq.group.Lineup;
 import io.viewq.group.NodeId;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 
 /** What a recovery of the directory does to the map, and what it forbids for a while. */
 public final class DirectoryRecovery {
@@ -58,21 +59,29 @@ public final class DirectoryRecovery {
         && after.sitesUnderWay().size() <= before.sitesUnderWay().size()) {
       return;
     }
-    if (!UnheardNodes.in(before).isEmpty()) {
-      throw new ConfigException(UnheardNodes.describe(before) + ", and run this again");
-    }
-    List<Integer> stranded =
-        before.dataGroups().filter(it -> needsUnheardNodes(before, it)).boxed().toList();
-    if (!stranded.isEmpty()) {
-      throw new ConfigException(
-          "groups %s have no majority without nodes that the directory has not heard from since it was recovered, and that may know of groups which it has forgotten. Start those nodes, on empty disks only if theirs are lost, and run this again"
-              .formatted(stranded));
+    Optional<String> awaited = awaitedNodes(before);
+    if (awaited.isPresent()) {
+      throw new ConfigException(awaited.get() + ", and run this again");
     }
     if (before.level() < FENCING_LEVEL && before.directoryEra() > 0) {
       throw new ConfigException(
           "the directory has been recovered, and at level %d a new group could keep out a site or a move that it has forgotten. Run 'viewq cluster upgrade' first"
               .formatted(before.level()));
     }
+  }
+
+  /** Says which nodes must be heard before the map gets a new group, if any. */
+  static Optional<String> awaitedNodes(Topology map) {
+    if (!UnheardNodes.in(map).isEmpty()) {
+      return Optional.of(UnheardNodes.describe(map));
+    }
+    List<Integer> stranded =
+        map.dataGroups().filter(it -> needsUnheardNodes(map, it)).boxed().toList();
+    return stranded.isEmpty()
+        ? Optional.empty()
+        : Optional.of(
+            "groups %s have no majority without nodes that the directory has not heard from since it was recovered, and that may know of groups which it has forgotten. Start those nodes, on empty disks only if theirs are lost"
+                .formatted(stranded));
   }
 
   /** Such nodes cannot be discarded, even if they are leaving, so they must stay adoptable. */

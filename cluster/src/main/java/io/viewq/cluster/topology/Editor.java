@@ -55,6 +55,7 @@ public final class Editor {
           case MapChange.MoveZones move -> new Splits(cluster).move(map, move, proposal.force());
           case MapChange.Halve halve -> new Splits(cluster).halve(map, halve, proposal.force());
           case MapChange.Copied report -> Splits.record(map, report);
+          case MapChange.Forked report -> ForgottenSplits.record(map, report);
           case MapChange.NoRoom report -> Splits.callOff(map, report);
           case MapChange.Yielded(int group, var heirs) ->
               each(map, heirs, (m, heir) -> recordYield(m, group, heir));

@@ -1,5 +1,8 @@
 package io.viewq.cluster.topology;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import io.viewq.cluster.config.ConfigException;
 
 /**
@@ -8,14 +11,35 @@ import io.viewq.cluster.config.ConfigException;
  * them are lost.
  *
  * @param nonce that of the one request to which it is granted
+ * @param ordinaryEra the last one, this included, that went to a flush which leaves the lineup as
+ *     it is, or 0. No report shows whether the group has served in it
  */
-public record EraGrant(long era, long nonce) {
+public record EraGrant(
+    long era,
+    long nonce,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        long ordinaryEra) {
   /** Releases without this level know neither a grant nor the view that follows it. */
   public static final int LEVEL = 3;
 
+  public EraGrant(long era, long nonce) {
+    this(era, nonce, /* ordinaryEra= */ 0);
+  }
+
+  /**
+   * Whether the group's old disks may have given out higher tokens while a recovery was beginning
+   * that era. It must then begin another.
+   */
+  boolean overtakes(long recoveredEra) {
+    return ordinaryEra > recoveredEra;
+  }
+
   /** Returns the group with the grant that is asked for, or throws {@link ConfigException}. */
   static Placement record(Placement group, int level, MapChange.Grant request) {
-    if (request.grant().equals(group.grant())) {
+    EraGrant asked = request.grant();
+    long earlier = group.grant() == null ? 0 : group.grant().ordinaryEra();
+    EraGrant next = new EraGrant(asked.era, asked.nonce, Math.max(earlier, asked.ordinaryEra));
+    if (next.equals(group.grant())) {
       return group;
     } else if (level < LEVEL) {
       throw new ConfigException("the cluster is below level " + LEVEL);
@@ -24,6 +48,6 @@ public record EraGrant(long era, long nonce) {
     } else if (request.grant().era() <= group.era()) {
       throw new ConfigException("another replica has been granted that era, or a later one");
     }
-    return group.withGrant(request.grant());
+    return group.withGrant(next);
   }
 }

@@ -238,6 +238,16 @@ public sealed interface MapChange {
   record NoRoom(int child, long version, NodeId node) implements Report {}
 
   /**
+   * A group has made a split that the map lacks. See {@link ForgottenSplits}.
+   *
+   * @param era that of the reporting replica's state
+   * @param version that of the map which began the split
+   */
+  @JsonTypeName("forked")
+  record Forked(int parent, long era, long version, List<String> zones, int salt)
+      implements Report {}
+
+  /**
    * A group's replicas should prefer to be its sequencer in another order. It is dropped unless the
    * map is still as its sender saw it, so that two nodes never both unload onto a third.
    *

@@ -202,6 +202,8 @@ public record Placement(
   Placement recording(Lineup lineup) {
     Wish heeded = lineup.wish();
     Assignment merged = assignment.merge(new Assignment(heeded, lineup));
+    boolean isOvertaken =
+        lineup.era() > assignment.lineup().era() && grant != null && grant.overtakes(lineup.era());
     // A recovered directory may have used a version again, and the group would never heed that.
     boolean isTie = merged.wish().version() == heeded.version() && !merged.wish().equals(heeded);
     return new Placement(
@@ -210,7 +212,7 @@ public record Placement(
         /* founded= */ true,
         grant,
         secondOwners,
-        leastEra);
+        isOvertaken ? Math.max(leastEra, era() + 1) : leastEra);
   }
 
   static <T> List<T> without(List<T> items, List<T> others) {

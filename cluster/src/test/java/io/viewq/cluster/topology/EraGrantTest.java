@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.viewq.cluster.config.ConfigException;
 import io.viewq.group.Epoch;
+import io.viewq.group.Lineup;
 import io.viewq.group.NodeId;
 import java.io.IOException;
 import java.util.List;
@@ -32,6 +33,21 @@ class EraGrantTest {
     assertThatThrownBy(() -> grant(recovered, 0, new EraGrant(200, 1)))
         .isInstanceOf(ConfigException.class);
     assertThat(grant(recovered, 100, new EraGrant(200, 1)).era()).isEqualTo(200);
+  }
+
+  @Test
+  void onlyARecoveryThatAnOrdinaryFlushHasOvertakenOwesAnotherEra() {
+    Lineup recovered = GROUP.assignment().lineup().recoveredIn(Epoch.firstOf(100, 0));
+    Placement granted = grant(GROUP, 0, new EraGrant(100, 1));
+    Placement overtaken = grant(granted, 0, new EraGrant(101, 2, /* ordinaryEra= */ 101));
+    EraGrant unused = new EraGrant(102, 3);
+
+    assertThat(grant(granted, 0, unused).recording(recovered).owesEra()).isFalse();
+    assertThat(overtaken.recording(GROUP.assignment().lineup()).owesEra()).isFalse();
+    assertThat(overtaken.recording(recovered).leastEra()).isEqualTo(102);
+    Placement later = grant(overtaken, 0, unused);
+    assertThat(grant(later, 0, unused)).isEqualTo(later);
+    assertThat(later.recording(recovered).leastEra()).isEqualTo(103);
   }
 
   @Test

@@ -227,6 +227,9 @@ public final class Flush {
     if (!(verdict instanceof Cut possible) || !possible.counted().contains(local.self())) {
       return null;
     }
+    if (intent.era == null && NextEra.isOthersEra(local, possible, epoch)) {
+      return null;
+    }
     if (!possible.isWide()) {
       return possible;
     }

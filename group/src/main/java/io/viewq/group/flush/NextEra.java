@@ -33,8 +33,8 @@ final class NextEra {
    */
   @Nullable Era eraFor(Cut cut, Epoch newest) {
     Epoch logged = cut.log().end().epoch();
-    // The promises of a flush that failed may have carried an ordinary one into its era, unseen
-    // from here. And one that has waited for its flush may have been overtaken by a later grant.
+    // Once any promise in an era is known, a flush may have begun it. And one that has waited for
+    // its flush may have been overtaken by a later grant.
     long least = Math.max(local.location().leastEra(), cut.lineup().era() + 1);
     if (era != null
         && era.number() > Math.max(newest.era(), logged.era())
@@ -49,9 +49,32 @@ final class NextEra {
               Math.max(highest.nextEra(local.environment().clock().wallMillis()), least),
               cut.lineup().era(),
               local.environment().random().nextLong(),
-              cut.cause() == Cause.RECOVERED));
+              purposeOf(cut)));
     }
     return null;
+  }
+
+  /** Whether a flush on that cut needs an era of its own, if its epoch must pass that one. */
+  boolean isNeededFor(Cut cut, Epoch newest) {
+    return purposeOf(cut) != Era.Purpose.ORDINARY || isOthersEra(local, cut, newest);
+  }
+
+  /**
+   * Whether the epoch is of an era that the cut's log lacks. Whoever was granted that may have
+   * begun it, or may yet, with another history.
+   */
+  static boolean isOthersEra(Local local, Cut cut, Epoch epoch) {
+    return epoch.era() > cut.log().end().epoch().era()
+        && local.environment().records().grantsEras();
+  }
+
+  private Era.Purpose purposeOf(Cut cut) {
+    if (cut.cause() == Cause.RECOVERED) {
+      return Era.Purpose.RECOVERY;
+    }
+    return cut.needsNewEra() || local.location().owesEra(cut.log())
+        ? Era.Purpose.REQUIRED
+        : Era.Purpose.ORDINARY;
   }
 
   private void ask(Era.Request request) {

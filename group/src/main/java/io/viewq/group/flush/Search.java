@@ -228,7 +228,7 @@ public final class Search {
 
   /** Returns null while the era that the cut needs is awaited. */
   private @Nullable Candidacy candidacy(Cut cut, Set<NodeId> expected, @Nullable Consent consent) {
-    if (!cut.needsNewEra() && !local.location().owesEra(cut.log())) {
+    if (!nextEra.isNeededFor(cut, newestKnown())) {
       return new Candidacy(cut, expected, null, null);
     }
     Era era = nextEra.eraFor(cut, newestKnown());

@@ -43,6 +43,11 @@ public interface HostRecords {
     return CompletableFuture.completedFuture(request.ungranted());
   }
 
+  /** Whether an authority outside the group grants those eras. */
+  default boolean grantsEras() {
+    return false;
+  }
+
   /** Says that this replica differs from those, and that neither side is outvoted. */
   default void tied(List<NodeId> opponents) {}
 

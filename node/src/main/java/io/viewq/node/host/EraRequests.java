@@ -20,7 +20,7 @@ record EraRequests(MapSource directory, int group) {
       return completedFuture(request.ungranted()); // Nothing is above the directory.
     } else if (map.level() < EraGrant.LEVEL) {
       String level = "the cluster to be at level %d".formatted(EraGrant.LEVEL);
-      return request.isRecovery()
+      return request.purpose() == Era.Purpose.RECOVERY
           ? withheld(level)
           : raiseLevel()
               .thenCompose(
@@ -31,7 +31,10 @@ record EraRequests(MapSource directory, int group) {
                               : level));
     }
     long era = Math.max(request.least(), map.group(group).era() + 1);
-    var grant = new MapChange.Grant(group, request.replaces(), new EraGrant(era, request.nonce()));
+    long ordinaryEra = request.purpose() == Era.Purpose.ORDINARY ? era : 0;
+    var grant =
+        new MapChange.Grant(
+            group, request.replaces(), new EraGrant(era, request.nonce(), ordinaryEra));
     return directory
         .propose(Proposal.of(grant))
         .thenCompose(

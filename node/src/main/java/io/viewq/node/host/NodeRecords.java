@@ -1,5 +1,6 @@
 package io.viewq.node.host;
 
+import io.viewq.cluster.topology.EraGrant;
 import io.viewq.group.Era;
 import io.viewq.group.NodeId;
 import io.viewq.group.Snapshot;
@@ -32,6 +33,11 @@ record NodeRecords(HostContext node, int group) implements HostRecords {
   @Override
   public CompletableFuture<Era> newEra(Era.Request request) {
     return new EraRequests(node.directory(), group).ask(request);
+  }
+
+  @Override
+  public boolean grantsEras() {
+    return group != node.cluster().directory() && node.directory().map().level() >= EraGrant.LEVEL;
   }
 
   @Override

@@ -157,6 +157,11 @@ final class ObservedReplica implements Group {
     }
 
     @Override
+    public boolean grantsEras() {
+      return records.grantsEras();
+    }
+
+    @Override
     public CompletableFuture<Void> setAside(Snapshot state, List<byte[]> undelivered) {
       long index = state.checkpoint().index() + undelivered.size();
       return records

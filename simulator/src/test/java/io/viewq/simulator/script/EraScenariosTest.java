@@ -243,6 +243,49 @@ final class EraScenariosTest extends SplitStory {
   }
 
   @Test
+  void norIsOneInWhichTheyHaveServedWhileItsCandidateWasPaused() {
+    leaveCBehind();
+    story.dismissCheckers();
+    switchPathsOfAAndB();
+    story.start(C);
+    story.runFor(ofSeconds(3));
+    var answers = watch(packet -> packet.message() instanceof Message.Promise);
+    Interception promises = story.intercept(packet -> packet.message() instanceof Message.Promise);
+    story.node(C).recover(0, Consent.TO_NEWEST_LOG);
+    // The third flush has the most patience.
+    for (int flush = 1; flush <= 3; flush++) {
+      long earlier = grantedEra();
+      story.runUntil("an era is granted", () -> grantedEra() > earlier);
+    }
+    long granted = grantedEra();
+    // The real disks get C's wedge. It then stands still and hears nothing, so its flush goes on.
+    switchPathsOfAAndB();
+    answers.clear();
+    story.runUntil("a real disk promises", () -> !answers.isEmpty());
+    story.node(C).setPaused(true);
+    Interception toC = story.intercept(packet -> packet.to().equals(C));
+    promises.lift();
+    story.runUntil("A and B serve", () -> story.isReady(A) && story.isReady(B));
+    ClaimedTask lost = succeed(story.openSession("one"), A, Verbs.claim()).getClaims().getTasks(0);
+    long served = story.node(A).delivered(0).view().orElseThrow().epoch().era();
+
+    switchPathsOfAAndB();
+    toC.lift();
+    story.node(C).setPaused(false);
+    story.runFor(ofSeconds(10));
+    awaitWhole();
+
+    assertThat(firstViews().getFirst().epoch().era()).as("the paused flush").isEqualTo(granted);
+    assertThat(firstViews()).noneMatch(view -> view.epoch().era() == served);
+    story.resume(0, C);
+    ClaimedTask again = succeed(story.openSession("two"), C, Verbs.claim()).getClaims().getTasks(0);
+    assertThat(again.getId()).isEqualTo(lost.getId());
+    assertThat(again.getToken()).isGreaterThan(lost.getToken());
+    assertThat(story.node(C).delivered(0).view().orElseThrow().epoch().era()).isGreaterThan(served);
+    story.finish();
+  }
+
+  @Test
   void aLaggingCopyWithAnEarlierClockDoesNotBeginAnEraAgain() {
     leaveCBehind();
     Node.Image lagging = story.node(C).image();
@@ -265,6 +308,12 @@ final class EraScenariosTest extends SplitStory {
   private void leaveCBehind() {
     story.runFor(ofSeconds(1));
     story.crash(C);
+  }
+
+  private void switchPathsOfAAndB() {
+    story.node(A).switchPath();
+    story.node(B).switchPath();
+    story.start(A, B);
   }
 
   private void loseAAndB() {

@@ -30,8 +30,7 @@ public record SplitHistory(ZoneSet zones, SplitCounters lineage) {
 
   /** Counts the group's own splits. One that was started empty has no lineage of its first ones. */
   public int children() {
-    List<ZoneSplit> splits = zones.splits();
-    return (int) splits.reversed().stream().takeWhile(split -> !split.isChild()).count();
+    return zones.ownSplits().size();
   }
 
   /** Counts the splits that the group made before a recovery started it empty. */

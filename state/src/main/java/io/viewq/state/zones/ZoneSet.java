@@ -97,6 +97,11 @@ public record ZoneSet(
     return !splits.isEmpty() && splits.getLast().version() >= splitVersion;
   }
 
+  /** Returns the splits that the group has made itself, oldest first. */
+  public List<ZoneSplit> ownSplits() {
+    return splits.reversed().stream().takeWhile(split -> !split.isChild()).toList().reversed();
+  }
+
   /** Returns the split that is not here, and for which that share asks the group to be cloned. */
   public Optional<ZoneSplit> forkAskedBy(ZoneSet wanted) {
     return wanted.splits.stream().filter(it -> it.asksForFork() && !has(it.version())).findFirst();

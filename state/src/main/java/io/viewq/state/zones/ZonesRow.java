@@ -1,11 +1,13 @@
 package io.viewq.state.zones;
 
+import io.viewq.group.Invariant;
 import io.viewq.rows.Key;
 import io.viewq.rows.RowReader;
 import io.viewq.rows.Store;
 import io.viewq.rows.Table;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /** The row in which a group stores which zones it owns. It begins with a {@link ZoneSet}. */
 public final class ZonesRow {
@@ -32,5 +34,15 @@ public final class ZonesRow {
             .mapToLong(ZoneSplit::version)
             .max()
             .orElse(0);
+  }
+
+  /** Returns the group that the one with that store was forked from, if a split made it. */
+  public static Optional<Integer> parentOf(Store store) {
+    RowReader in = new RowReader(Invariant.present(store.get(Table.ROWS, KEY.bytes())));
+    var _ = ZoneSet.read(in);
+    var _ = in.unsigned(); // The era in which the share was last confirmed.
+    return SplitCounters.read(in).ancestors().reversed().stream()
+        .findFirst()
+        .map(SplitCounters.Point::group);
   }
 }
