@@ -60,7 +60,8 @@ class SiteRestoreTest extends InProcessClusterScenario {
     assertThat(eventsAfter("wh02-", elsewhere).get("events")).hasSize(1);
     assertThat(eventsAfter("wh01-", beforeBackup).get("events")).isEmpty();
     assertThat(eventsAfter("wh01-", afterBackup).toString()).contains("events_expired");
-    succeed(cluster.viewq("resume wh01"));
+    assertThat(cluster.viewq("resume wh01").exitCode()).isEqualTo(ExitCode.REFUSED.number());
+    succeed(cluster.viewq("resume wh01 --old-nodes-stopped"));
     succeed(cluster.viewq("status"));
 
     await(() -> cluster.mapAt(1).find(new NodeId(2)).isEmpty());

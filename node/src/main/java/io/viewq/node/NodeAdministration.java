@@ -4,6 +4,7 @@ import io.viewq.api.backend.Administration;
 import io.viewq.api.backend.Backend;
 import io.viewq.cluster.config.ClusterConfig;
 import io.viewq.cluster.config.Origin;
+import io.viewq.cluster.topology.Fences;
 import io.viewq.cluster.topology.ForgottenPage;
 import io.viewq.cluster.topology.MapChange;
 import io.viewq.cluster.topology.MapPage;
@@ -125,7 +126,9 @@ record NodeAdministration(
     return RevocationProbe.groupsLacking(ids, map.revoked(), groups, router::submit)
         .thenApply(
             lacking ->
-                lacking.isEmpty() && !UnheardNodes.mayServeAGroup(map)
+                lacking.isEmpty()
+                        && !UnheardNodes.mayServeAGroup(map)
+                        && Fences.unfencedSites(map).isEmpty()
                     ? verdict
                     : new ProposalResult.Unconfirmed(lacking));
   }

@@ -13,6 +13,7 @@ import io.viewq.simulator.core.Dice;
 import io.viewq.simulator.core.Trace;
 import io.viewq.simulator.core.World;
 import io.viewq.simulator.directory.DirectoryRun;
+import io.viewq.simulator.directory.PromotionRun;
 import io.viewq.simulator.directory.SiteLossRun;
 import io.viewq.simulator.faults.Nemesis;
 import java.util.SortedMap;
@@ -46,6 +47,9 @@ public record Outcome(
   /** The seeds from this one on give sites standbys. */
   public static final long FIRST_SEED_WITH_STANDBYS = 4_000_000_000L;
 
+  /** The seeds from this one on run the real directory, and promote a standby. */
+  public static final long FIRST_SEED_WITH_PROMOTIONS = 5_000_000_000L;
+
   private static final int TRACE_LEAD_MILLIS = 3_000;
 
   /** Runs the cluster, clients and faults that the seed draws. */
@@ -53,7 +57,9 @@ public record Outcome(
     World world = new World(seed, printing);
     Throwable failure = null;
     try {
-      if (seed >= FIRST_SEED_WITH_SITE_LOSS && seed < FIRST_SEED_WITH_STANDBYS) {
+      if (seed >= FIRST_SEED_WITH_PROMOTIONS) {
+        new PromotionRun(world).run();
+      } else if (seed >= FIRST_SEED_WITH_SITE_LOSS && seed < FIRST_SEED_WITH_STANDBYS) {
         new SiteLossRun(world).run();
       } else if (seed >= FIRST_SEED_WITH_DIRECTORY && seed < FIRST_SEED_WITH_SITE_LOSS) {
         new DirectoryRun(world).run();

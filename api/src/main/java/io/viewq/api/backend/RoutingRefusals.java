@@ -23,6 +23,11 @@ public final class RoutingRefusals {
           "This node is fenced, since the cluster's directory was recovered without it. Retry with"
               + " the same operation ID on another node. An operator must see 'viewq status'.");
 
+  public static final Reply UNFENCED =
+      retry(
+          ErrorCode.NO_QUORUM,
+          "The group's old nodes are not fenced, and may still give out its tasks. Retry once 'viewq"
+              + " status' shows that they are, or use 'viewq resume --old-nodes-stopped'.");
   public static final Reply OUTCOME_UNKNOWN =
       retry(
           ErrorCode.OUTCOME_UNKNOWN,

@@ -12,6 +12,7 @@ import io.viewq.api.survey.Surveyor;
 import io.viewq.cluster.config.ConfigException;
 import io.viewq.cluster.config.Origin;
 import io.viewq.cluster.security.Gate;
+import io.viewq.cluster.topology.Fences;
 import io.viewq.cluster.topology.MapChange;
 import io.viewq.cluster.topology.MapPage;
 import io.viewq.cluster.topology.Proposal;
@@ -170,7 +171,11 @@ final class DirectoryPages {
 
   private String describe(List<Integer> groups) {
     Topology map = backend.administration().map().map();
-    if (groups.isEmpty()) {
+    List<String> unfenced = Fences.unfencedSites(map);
+    if (groups.isEmpty() && !unfenced.isEmpty()) {
+      return "The revocation holds in all groups. But the old nodes of %s are not fenced, and may take the token until they reach another site. If they are stopped, say so with 'viewq resume --site %s --old-nodes-stopped'. Then revoke it again."
+          .formatted(String.join(" and ", unfenced), unfenced.getFirst());
+    } else if (groups.isEmpty()) {
       return "The revocation holds in all known groups. But %s. Then revoke it again."
           .formatted(UnheardNodes.describe(map));
     }

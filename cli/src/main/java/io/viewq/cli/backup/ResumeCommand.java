@@ -7,6 +7,7 @@ import io.viewq.admin.CommandException;
 import io.viewq.admin.ExitCode;
 import io.viewq.admin.connect.ClusterFinder;
 import io.viewq.admin.text.Terminal;
+import io.viewq.api.backend.SiteSummary;
 import io.viewq.cli.ClusterOptions;
 import io.viewq.cli.NotEmpty;
 import io.viewq.cli.text.Output;
@@ -17,6 +18,7 @@ import io.viewq.client.ViewqException;
 import io.viewq.client.Zone;
 import io.viewq.protocol.Limits;
 import io.viewq.protocol.ZonePrefix;
+import io.viewq.protocol.wire.ClusterMap;
 import io.viewq.protocol.wire.Configure;
 import io.viewq.protocol.wire.Found;
 import io.viewq.protocol.wire.QuarantineInfo;
@@ -24,6 +26,7 @@ import io.viewq.protocol.wire.QueueInfo;
 import io.viewq.protocol.wire.Resume;
 import io.viewq.protocol.wire.Search;
 import io.viewq.protocol.wire.Sought;
+import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -33,9 +36,12 @@ import java.util.NavigableSet;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.concurrent.Callable;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** {@code viewq resume}. */
@@ -46,7 +52,7 @@ import picocli.CommandLine.Parameters;
       "Queues that a supervisor has paused stay so."
     })
 @SuppressWarnings("NullAway.Init") // Picocli sets the fields.
-public final class ResumeCommand implements Runnable {
+public final class ResumeCommand implements Callable<Integer> {
   private static final Duration TIMEOUT = Duration.ofSeconds(30);
 
   /** Nodes give it from level 2 on. */
@@ -70,29 +76,59 @@ public final class ResumeCommand implements Runnable {
       description = "Only this zone or site: NAME, and the zones that begin with NAME and a dash.")
   private String name = "";
 
+  @Option(
+      names = "--site",
+      converter = NotEmpty.class,
+      paramLabel = "SITE",
+      description = "Only the zones in that site's groups, whatever their names.")
+  private String site = "";
+
+  @Option(
+      names = "--old-nodes-stopped",
+      description =
+          "Your word that a promoted or replaced site's old nodes are stopped. It is needed until they are fenced.")
+  private boolean areOldNodesStopped;
+
   @Mixin private ClusterOptions cluster;
   @Mixin private Output output;
 
   private final SortedSet<Integer> groups = new TreeSet<>();
   private final SortedSet<Integer> partlyResumed = new TreeSet<>();
-  private final SortedSet<Integer> unavailable = new TreeSet<>();
+  private final NavigableSet<Integer> unavailable = new TreeSet<>();
   private final NavigableSet<String> similarZonesLeft = new TreeSet<>();
+  private IntPredicate isOfSite = _ -> true;
   private int revision;
   private long resumed;
   private long leftPaused;
 
   @Override
-  public void run() {
+  public Integer call() throws IOException, InterruptedException {
     List<QuarantineInfo> newer;
     try (ViewqClient client = cluster.client()) {
-      revision = ClusterFinder.mapOf(client).getRevision();
+      ClusterMap map = ClusterFinder.mapOf(client);
+      revision = map.getRevision();
+      if (!site.isEmpty()) {
+        isOfSite = groupsOfSite(map)::contains;
+      }
       List<QuarantineInfo> checked = quarantines(client);
+      if (map.getSitesCount() > 0 && (areOldNodesStopped || !checked.isEmpty())) {
+        new OldNodes(
+                cluster.reach(output),
+                site,
+                checked.stream().map(QuarantineInfo::getGroup).toList())
+            .requireStopped(areOldNodesStopped);
+      }
       // Also those that only begin with the name, to say that they are left.
       forEachPage(
           client,
           Sought.ALL_QUEUES,
           ZonePrefix.of(name),
-          page -> takeQueues(client, page.getQueuesList()));
+          page ->
+              takeQueues(
+                  client,
+                  page.getQueuesList().stream()
+                      .filter(it -> isOfSite.test(it.getGroup()))
+                      .toList()));
       newer = resume(client, checked);
     } catch (ViewqException e) {
       throw new CommandException(
@@ -114,6 +150,15 @@ public final class ResumeCommand implements Runnable {
           "groups %s are not serving; run this again once they are"
               .formatted(Terminal.ranges(List.copyOf(unavailable))));
     }
+    return ExitCode.OK.number();
+  }
+
+  private List<Integer> groupsOfSite(ClusterMap map) {
+    return SiteSummary.withRemovedIn(map).stream()
+        .filter(it -> it.site().equals(site))
+        .findFirst()
+        .orElseThrow(() -> new CommandException(ExitCode.REFUSED, "there is no site " + site))
+        .groups();
   }
 
   /** A check of wh1 says nothing about the floor of wh10. */
@@ -171,6 +216,7 @@ public final class ResumeCommand implements Runnable {
     if (revision >= QUARANTINE_REVISION) {
       forEachPage(
           client, Sought.QUARANTINES, zones(), page -> all.addAll(page.getQuarantinesList()));
+      all.removeIf(it -> !isOfSite.test(it.getGroup()));
     }
     return all;
   }
@@ -182,7 +228,7 @@ public final class ResumeCommand implements Runnable {
     Found page;
     do {
       page = client.search(search.build()).deadline(TIMEOUT).run();
-      unavailable.addAll(page.getUnavailableGroupsList());
+      page.getUnavailableGroupsList().stream().filter(isOfSite::test).forEach(unavailable::add);
       action.accept(page);
       search.setAfter(page.getNext());
     } while (page.hasNext());

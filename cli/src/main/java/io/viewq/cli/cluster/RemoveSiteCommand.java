@@ -4,9 +4,7 @@ import io.viewq.admin.CommandException;
 import io.viewq.admin.ExitCode;
 import io.viewq.admin.connect.DirectoryClient;
 import io.viewq.admin.nodes.Health;
-import io.viewq.admin.nodes.Nodes;
-import io.viewq.admin.nodes.Recovery;
-import io.viewq.admin.nodes.RecoveryPlan;
+import io.viewq.admin.nodes.ReseatedGroups;
 import io.viewq.admin.text.Terminal;
 import io.viewq.cli.NotEmpty;
 import io.viewq.client.ViewqClient;
@@ -15,8 +13,6 @@ import io.viewq.cluster.topology.MapPage;
 import io.viewq.cluster.topology.Topology;
 import java.io.IOException;
 import java.io.PrintWriter;
-import java.time.Duration;
-import java.time.Instant;
 import java.util.List;
 import java.util.stream.Stream;
 import picocli.CommandLine.Command;
@@ -30,8 +26,6 @@ import picocli.CommandLine.Parameters;
     description = "Removes a site and its nodes, dead or alive. Its zones become shared ones.")
 @SuppressWarnings("NullAway.Init") // Picocli sets the fields.
 final class RemoveSiteCommand extends MoveCommands.MoveCommand {
-  /** For the groups' new nodes to hear of them. */
-  private static final Duration PATIENCE = Duration.ofSeconds(30);
 
   @Parameters(paramLabel = "SITE", converter = NotEmpty.class, description = "The site to remove.")
   private String site;
@@ -144,31 +138,15 @@ final class RemoveSiteCommand extends MoveCommands.MoveCommand {
 
   /** The recovery is that of {@code viewq recover --start-empty}, for these groups alone. */
   private void beginAgain(List<Integer> groups, long version) throws InterruptedException {
-    Instant deadline = Instant.now().plus(PATIENCE);
-    while (!groups.isEmpty()) {
-      try (Nodes nodes = Nodes.of(cluster.reach(output))) {
-        RecoveryPlan plan = nodes.planRecovery().onlyFor(groups);
-        List<Integer> waiting =
-            plan.health().waiting().stream()
-                .map(Health.Group::group)
-                .filter(groups::contains)
-                .toList();
-        if (waiting.isEmpty()
-            && groups.stream().noneMatch(it -> plan.map().group(it).owesEra())
-            && plan.map().version() >= version) {
-          return;
-        } else if (Instant.now().isAfter(deadline)) {
-          throw new CommandException(
-              ExitCode.UNAVAILABLE,
-              "%s is being removed, but groups %s do not serve yet. See 'viewq status', and run this again"
-                  .formatted(site, Terminal.ranges(groups)));
-        }
-        if (plan.map().version() >= version) {
-          var _ = new Recovery(nodes, plan, output.progress()).run();
-        } else {
-          Thread.sleep(POLL);
-        }
-      }
+    List<Integer> left =
+        new ReseatedGroups(groups, version, /* mayStartEmpty= */ true)
+            .recover(() -> cluster.reach(output), output.progress())
+            .groups();
+    if (!left.isEmpty()) {
+      throw new CommandException(
+          ExitCode.UNAVAILABLE,
+          "%s is being removed, but groups %s do not serve yet. See 'viewq status', and run this again"
+              .formatted(site, Terminal.ranges(left)));
     }
   }
 
@@ -181,7 +159,7 @@ final class RemoveSiteCommand extends MoveCommands.MoveCommand {
     return "Removed %s. Stop its nodes, and delete their directories and their data."
             .formatted(site)
         + (discards && !own.isEmpty()
-            ? "%nIts zones give no task out until 'viewq resume'.".formatted()
+            ? "%nIts zones give no task out until 'viewq resume --old-nodes-stopped'.".formatted()
             : "");
   }
 }

@@ -19,7 +19,7 @@ import picocli.CommandLine.Option;
 
 /** What the commands that give up a site's disks ask before they do so. */
 final class SiteLoss {
-  @Option(names = "--yes", description = "Give the site's data up without being asked.")
+  @Option(names = "--yes", description = "Accept the loss without being asked.")
   private boolean confirmed;
 
   /** Returns the groups that the plan takes from their nodes without a move. */

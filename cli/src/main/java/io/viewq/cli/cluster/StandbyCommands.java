@@ -30,7 +30,11 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "standby",
     description = "Keeps copies of a site's groups at another site.",
-    subcommands = {StandbyCommands.AddCommand.class, StandbyCommands.RemoveCommand.class})
+    subcommands = {
+      StandbyCommands.AddCommand.class,
+      StandbyCommands.RemoveCommand.class,
+      PromoteCommand.class
+    })
 @SuppressWarnings("NullAway.Init") // Picocli sets the fields.
 public final class StandbyCommands {
   /** What {@code --json} prints. The standby is absent if the site has none. */

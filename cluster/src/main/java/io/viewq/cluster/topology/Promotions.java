@@ -48,7 +48,9 @@ public record Promotions(int replicas) {
                 replicas)
             .promoting(
                 swapped,
-                Standbys.groupsOf(map, site.name()),
+                Standbys.groupsOf(map, site.name()).stream()
+                    .filter(group -> mayHaveDataAt(to, map, site, group))
+                    .toList(),
                 group -> holdersAt(to, map, site, group),
                 change);
     if (change.seen() > 0
@@ -59,6 +61,21 @@ public record Promotions(int replicas) {
               .formatted(site.name(), site.place()));
     }
     return next;
+  }
+
+  /**
+   * Old nodes have pulled nothing since a promotion, and so have only the groups that it took from
+   * them, with those that were split off later. Any other moves there as usual.
+   */
+  private static boolean mayHaveDataAt(String place, Topology map, Site site, int group) {
+    List<Fence> earlier =
+        site.fences().stream().filter(it -> it.keepsData() && it.place().equals(place)).toList();
+    return earlier.isEmpty()
+        || earlier.getLast().group(group).isPresent()
+        || map.splitOf(group)
+            .filter(split -> split.version() > earlier.getLast().version())
+            .filter(split -> mayHaveDataAt(place, map, site, split.parent()))
+            .isPresent();
   }
 
   /** Returns the nodes at that site that may have a copy of the group, the likeliest first. */

@@ -5,6 +5,7 @@ import io.viewq.cluster.topology.MapChange;
 import io.viewq.cluster.topology.Site;
 import io.viewq.cluster.topology.Topology;
 import io.viewq.group.Checkpoint.DeliveredView;
+import io.viewq.group.Split;
 import io.viewq.group.Status;
 import io.viewq.group.View;
 import io.viewq.group.copy.Copy;
@@ -12,6 +13,7 @@ import io.viewq.group.log.Mark;
 import io.viewq.group.replica.Replica;
 import io.viewq.service.Dispatcher;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import org.slf4j.Logger;
@@ -48,7 +50,7 @@ final class Fencing {
       for (Fence fence : site.fences().reversed()) {
         for (Fence.Group group : fence.groups()) {
           stopIfOld(map, fence, group);
-          reportBeginning(site, fence, group);
+          reportBeginning(map, site, fence, group);
         }
         if (fence.awaitsWordOf(node.self(), node.process())
             && fence.groups().stream().allMatch(this::hasLeftOldEra)) {
@@ -71,7 +73,8 @@ final class Fencing {
     if (fence.keepsData()
         && old.nodes().contains(node.self())
         && !map.group(group).assignment().names(node.self())
-        && hosted.replica().peek().logEnd().filter(end -> isBefore(end, old)).isPresent()) {
+        && hosted.replica().peek().logEnd().isPresent()
+        && !hasDeliveredNewEra(hosted, old)) {
       stopping.add(group);
       stop(hosted.replica(), fence.version(), map.directoryEra());
     }
@@ -122,40 +125,61 @@ final class Fencing {
     if (!old.nodes().contains(node.self()) || running.copies().copy(group) != null) {
       return true;
     }
-    return hosted == null
-        ? !running.isReserved(group)
-        : hosted
-            .replica()
-            .peek()
-            .delivered()
-            .view()
-            .filter(view -> view.epoch().era() >= old.era())
-            .isPresent();
+    return hosted == null ? !running.isReserved(group) : hasDeliveredNewEra(hosted, old);
   }
 
-  private static boolean isBefore(Mark entry, Fence.Group old) {
-    return entry.epoch().era() < old.era();
+  private static boolean hasDeliveredNewEra(HostedGroup hosted, Fence.Group old) {
+    return hosted
+        .replica()
+        .peek()
+        .delivered()
+        .view()
+        .filter(view -> isOfNewEra(view, old))
+        .isPresent();
+  }
+
+  /** An epoch cannot tell, since those of a split's child go on in an era that its lineup lacks. */
+  private static boolean isOfNewEra(View view, Fence.Group old) {
+    return view.lineup().era() > old.era();
   }
 
   /** Entries can reach a copy after the command has looked, so only the view can tell. */
-  private void reportBeginning(Site site, Fence fence, Fence.Group old) {
+  private void reportBeginning(Topology map, Site site, Fence fence, Fence.Group old) {
     HostedGroup hosted = running.group(old.group());
     if (hosted == null || !fence.keepsData() || old.keptTo() != Fence.UNKNOWN) {
       return;
     }
     Replica replica = hosted.replica().peek();
-    if (replica.status().role() == Status.Role.SEQUENCER) {
-      replica.delivered().views().stream()
-          .filter(
-              it -> it.view().cause() == View.Cause.NEW_ERA && it.view().epoch().era() > old.era())
-          .map(DeliveredView::position)
-          .findFirst()
-          .ifPresent(
-              position ->
-                  node.directory()
-                      .report(
-                          new MapChange.Kept(
-                              site.name(), fence.version(), old.group(), position - 1)));
+    if (replica.status().role() != Status.Role.SEQUENCER) {
+      return;
     }
+    List<DeliveredView> views = replica.delivered().views();
+    long position =
+        views.stream()
+            .filter(it -> isOfNewEra(it.view(), old))
+            .map(it -> it.position() - 1)
+            .findFirst()
+            .orElse(Fence.UNKNOWN);
+    if (position != Fence.UNKNOWN && isMadeAgain(views, old)) {
+      position =
+          map.splitOf(old.group())
+              .flatMap(split -> fence.group(split.parent()))
+              .map(Fence.Group::keptTo)
+              .orElse(position);
+    }
+    if (position != Fence.UNKNOWN) {
+      node.directory()
+          .report(new MapChange.Kept(site.name(), fence.version(), old.group(), position));
+    }
+  }
+
+  /** Whether the group comes from its parent's new era, and so has only what that has kept. */
+  private static boolean isMadeAgain(List<DeliveredView> views, Fence.Group old) {
+    return views.stream()
+        .map(DeliveredView::view)
+        .takeWhile(view -> !isOfNewEra(view, old))
+        .reduce((_, later) -> later)
+        .filter(Split::isBackup)
+        .isPresent();
   }
 }

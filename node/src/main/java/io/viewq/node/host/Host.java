@@ -3,6 +3,7 @@ package io.viewq.node.host;
 import io.viewq.api.backend.Awaited;
 import io.viewq.api.backend.Backend.ReplicaState;
 import io.viewq.api.backend.RecoveryResult;
+import io.viewq.cluster.topology.Fences;
 import io.viewq.cluster.topology.KnownZones;
 import io.viewq.cluster.topology.Member;
 import io.viewq.cluster.topology.Topology;
@@ -161,6 +162,11 @@ public final class Host {
   /** See {@link io.viewq.node.directory.MapSource#isFenced}. */
   public boolean isFenced() {
     return node.directory().isFenced();
+  }
+
+  /** Whether old nodes may still serve an earlier era of that group. */
+  boolean isUnfenced(int group) {
+    return Fences.unfencedSiteOf(node.directory().map(), group).isPresent();
   }
 
   /** Has its replicas of those groups save their unfinished tasks for {@code viewq import}. */

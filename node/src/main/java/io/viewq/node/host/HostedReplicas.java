@@ -3,6 +3,7 @@ package io.viewq.node.host;
 import io.viewq.api.backend.RoutingRefusals;
 import io.viewq.group.NodeId;
 import io.viewq.node.relay.LocalReplicas;
+import io.viewq.protocol.wire.Request;
 import io.viewq.service.Caller;
 import io.viewq.service.holders.HolderWaits;
 import io.viewq.state.validation.ValidRequest;
@@ -65,6 +66,8 @@ public record HostedReplicas(Host host) implements LocalReplicas {
       caller.reply(RoutingRefusals.NO_QUORUM); // It has moved away since the caller looked.
     } else if (hosted.isSuperseded()) {
       caller.reply(RoutingRefusals.NO_QUORUM);
+    } else if (request.kind() == Request.KindCase.RESUME && host.isUnfenced(group)) {
+      caller.reply(RoutingRefusals.UNFENCED);
     } else if (!hosted.offer(request, caller)) {
       caller.reply(RoutingRefusals.OVERLOADED);
     }

@@ -2,6 +2,7 @@ package io.viewq.simulator.cluster;
 
 import static java.util.Objects.requireNonNull;
 
+import io.viewq.cluster.topology.Fences;
 import io.viewq.group.Checkpoint;
 import io.viewq.group.Invariant;
 import io.viewq.rows.Changes;
@@ -70,7 +71,9 @@ final class SimulatedForks implements Forks {
     Invariant.check(node.stores.savedIndex(child) == 0, "a fork would replace a group's state");
     node.world.trace().reach(hasCopyFor(child) ? "fork" : "fork without a copy");
     if (requireNonNull(node.process()).replicas.isCopy(parent)) {
-      Invariant.check(prepare(parent, child), "a standby would fork without a copy of the rows");
+      Invariant.check(
+          prepare(parent, child) || isPromoted(child),
+          "a standby would fork without a copy of the rows");
       node.world.trace().reach("copy: fork");
     } else {
       node.world.report(new Forked(new ReplicaId(node.id(), parent), child, first));
@@ -92,5 +95,9 @@ final class SimulatedForks implements Forks {
                   });
             });
     return durable;
+  }
+
+  private boolean isPromoted(int child) {
+    return node.running().filter(it -> Fences.keepsDataOf(it.map(), child)).isPresent();
   }
 }

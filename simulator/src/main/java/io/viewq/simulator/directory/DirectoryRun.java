@@ -11,7 +11,6 @@ import io.viewq.group.NodeId;
 import io.viewq.simulator.cluster.Node;
 import io.viewq.simulator.cluster.RunningNode;
 import io.viewq.simulator.core.Dice;
-import io.viewq.simulator.core.Scheduler;
 import io.viewq.simulator.core.World;
 import io.viewq.simulator.directory.DirectoryStory.OldCopies;
 import io.viewq.state.levels.Program;
@@ -73,7 +72,7 @@ public final class DirectoryRun {
           Map<RunningNode, ForgottenPage> pages = operator.forgotten();
           if (!pages.isEmpty()) {
             decideOne(pages);
-            disturb();
+            story.disturb(dice);
             story.machines.runFor(dice.between(3_000, 8_000));
           }
           return pages.isEmpty();
@@ -110,32 +109,11 @@ public final class DirectoryRun {
   /** The last may still be under way afterwards. */
   private void change(int count) {
     for (int left = count; left > 0; left--) {
-      disturb();
+      story.disturb(dice);
       if (changeOnce() && (left > 1 || dice.chance(0.7))) {
         operator.awaitSettled(SETTLE_MILLIS);
       }
       story.machines.runFor(dice.spread(10, 3_000));
-    }
-  }
-
-  /** Has a node restart, or miss the directory's maps while its groups go on, for some seconds. */
-  private void disturb() {
-    Node machine = dice.pick(story.machines.running()).machine();
-    Scheduler scheduler = story.machines.world.scheduler();
-    long fromMillis = dice.spread(1, 3_000);
-    long untilMillis = fromMillis + dice.spread(100, 8_000);
-    if (dice.chance(0.3)) {
-      scheduler.afterMillis(fromMillis, () -> restart(machine));
-    } else if (dice.chance(0.4)) {
-      scheduler.afterMillis(fromMillis, () -> machine.setCutFromRegistry(true));
-      scheduler.afterMillis(untilMillis, () -> machine.setCutFromRegistry(false));
-    }
-  }
-
-  private static void restart(Node machine) {
-    if (machine.isRunning()) {
-      machine.crash();
-      machine.start();
     }
   }
 

@@ -8,6 +8,8 @@ import io.viewq.simulator.cluster.NodeFiles;
 import io.viewq.simulator.cluster.RunningNode;
 import io.viewq.simulator.cluster.Setup;
 import io.viewq.simulator.cluster.Sites;
+import io.viewq.simulator.core.Dice;
+import io.viewq.simulator.core.Scheduler;
 import io.viewq.simulator.core.World;
 import io.viewq.simulator.directory.SingleOwnerChecker.Written;
 import io.viewq.simulator.observe.Narrator;
@@ -18,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Supplier;
 
 /**
  * A cluster with the real directory, under probes: what seeded and scripted runs have in common.
@@ -179,18 +182,52 @@ final class DirectoryStory {
   }
 
   boolean isServed(Written task) {
+    return isServed(task, machines::running);
+  }
+
+  /** Leaves out the machines that are cut off. */
+  boolean isServedInReach(Written task) {
+    return isServed(task, machines::inReach);
+  }
+
+  private boolean isServed(Written task, Supplier<List<RunningNode>> nodes) {
     Set<Boolean> answers = new TreeSet<>();
-    machines.await("a zone answers", 30_000, () -> answers.addAll(answersAbout(task)));
+    machines.await("a zone answers", 30_000, () -> answers.addAll(answersAbout(task, nodes.get())));
     return answers.equals(Set.of(true));
   }
 
   /** Asks every replica for the task, and returns whether those that answer at once have it. */
   Set<Boolean> answersAbout(Written task) {
+    return answersAbout(task, machines.running());
+  }
+
+  private Set<Boolean> answersAbout(Written task, List<RunningNode> nodes) {
     Set<Boolean> answers = new TreeSet<>();
-    for (RunningNode node : machines.running()) {
+    for (RunningNode node : nodes) {
       node.groups().forEach(group -> probes.find(node, group, task, answers::add));
     }
     machines.runFor(100);
     return Set.copyOf(answers);
+  }
+
+  /** Has a node restart, or miss the directory's maps while its groups go on, for some seconds. */
+  void disturb(Dice dice) {
+    Node machine = dice.pick(machines.running()).machine();
+    Scheduler scheduler = machines.world.scheduler();
+    long fromMillis = dice.spread(1, 3_000);
+    long untilMillis = fromMillis + dice.spread(100, 8_000);
+    if (dice.chance(0.3)) {
+      scheduler.afterMillis(fromMillis, () -> restart(machine));
+    } else if (dice.chance(0.4)) {
+      scheduler.afterMillis(fromMillis, () -> machine.setCutFromRegistry(true));
+      scheduler.afterMillis(untilMillis, () -> machine.setCutFromRegistry(false));
+    }
+  }
+
+  private static void restart(Node machine) {
+    if (machine.isRunning()) {
+      machine.crash();
+      machine.start();
+    }
   }
 }

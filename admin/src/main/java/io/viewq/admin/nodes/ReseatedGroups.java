@@ -1,0 +1,86 @@
+package io.viewq.admin.nodes;
+
+import io.viewq.admin.connect.Reached;
+import io.viewq.cluster.topology.Topology;
+import java.io.PrintWriter;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+
+/**
+ * Recovers groups that the directory has just given other seats, as {@code viewq recover} would,
+ * and no others.
+ *
+ * @param version that of a map which has the new seats
+ * @param mayStartEmpty whether a group of which no seat has anything begins empty, or is left out
+ */
+public record ReseatedGroups(List<Integer> groups, long version, boolean mayStartEmpty) {
+  /** For the groups' new nodes to hear of them, and to make replicas of their copies. */
+  private static final Duration PATIENCE = Duration.ofSeconds(30);
+
+  private static final Duration POLL = Duration.ofMillis(200);
+
+  /**
+   * The groups that have not begun their new era.
+   *
+   * @param withoutData those of them that were left out, since they could only begin empty
+   */
+  public record Left(List<Integer> groups, List<Integer> withoutData) {}
+
+  /**
+   * Finds the cluster anew each time, since a survey goes by the seats in the map that it found.
+   */
+  public interface Finder {
+    Reached reach() throws InterruptedException;
+  }
+
+  /** Goes on until the map shows that all have begun their new era, or no more can. */
+  public Left recover(Finder cluster, PrintWriter progress) throws InterruptedException {
+    Instant deadline = Instant.now().plus(PATIENCE);
+    List<Integer> left = groups;
+    List<Integer> withoutData = List.of();
+    while (!withoutData.containsAll(left) && Instant.now().isBefore(deadline)) {
+      try (Nodes nodes = Nodes.of(cluster.reach())) {
+        RecoveryPlan plan = nodes.planRecovery();
+        Topology map = plan.map();
+        if (map.version() < version) {
+          Thread.sleep(POLL);
+          continue;
+        }
+        left =
+            left.stream()
+                .filter(it -> map.group(it).owesEra() || !plan.health().groupNumbered(it).serves())
+                .toList();
+        RecoveryPlan ready = plan.onlyFor(left.stream().filter(it -> isReady(plan, it)).toList());
+        List<Integer> empty = mayStartEmpty ? List.of() : ready.withoutData();
+        RecoveryPlan due = ready.onlyFor(left.stream().filter(it -> !empty.contains(it)).toList());
+        withoutData = empty;
+        if (due.steps().isEmpty()) {
+          Thread.sleep(left.isEmpty() ? Duration.ZERO : POLL);
+        } else if (due.isDone(new Recovery(nodes, due, progress).run())) {
+          deadline = Instant.now().plus(PATIENCE);
+        }
+        if (!plan.onlyFor(left).beingCopied().isEmpty()) {
+          deadline = Instant.now().plus(PATIENCE);
+        }
+      }
+    }
+    return new Left(left, withoutData);
+  }
+
+  /**
+   * A node that runs and has no replica yet may be making it from the best copy. A group that has
+   * begun its era needs a new word for another recovery.
+   */
+  private static boolean isReady(RecoveryPlan plan, int group) {
+    List<String> running = plan.health().running();
+    return plan.map().group(group).owesEra()
+        && plan.steps().stream()
+            .filter(step -> step.group() == group)
+            .anyMatch(
+                step ->
+                    plan.map().replicasOf(group).stream()
+                        .map(Object::toString)
+                        .noneMatch(seat -> running.contains(seat) && step.absent().contains(seat)));
+  }
+}

@@ -1,0 +1,186 @@
+package io.viewq.cli;
+
+import static io.viewq.cli.CommandTest.run;
+import static io.viewq.cli.InProcessCluster.await;
+import static io.viewq.cli.InProcessCluster.succeed;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.viewq.admin.ExitCode;
+import io.viewq.admin.text.Json;
+import io.viewq.cli.CommandTest.Outcome;
+import io.viewq.cluster.topology.Fences;
+import java.time.Duration;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import tools.jackson.databind.JsonNode;
+
+/** Node 1 has the directory, node 2 is the site wh01, and node 3 is hq, which keeps its standby. */
+@Tag("slow")
+@Timeout(120)
+class PromoteTest extends InProcessClusterScenario {
+  @BeforeEach
+  void serveTwoSites() throws Exception {
+    serve(3, "--replicas=1", "--groups=1", "--site-groups=2", "--sites=-,wh01,hq");
+    cluster.enqueue("wh01-a");
+  }
+
+  @Test
+  void aLostSiteGoesOnAtItsHostAndWaitsForAWord() throws Exception {
+    assertFails("standby promote wh01 --yes", ExitCode.REFUSED, "has no standby");
+    assertFails("standby promote wh99 --yes", ExitCode.REFUSED, "there is no site wh99");
+    addStandby();
+    assertFails("standby promote wh01 --yes", ExitCode.REFUSED, "wh01 is serving");
+    assertFails("standby promote wh01 --to=wh01 --yes", ExitCode.REFUSED, "no promotion");
+    String session = cluster.post(2, "/v1/zones/wh01-a/sessions", "{}").get("session").asString();
+    long acknowledged = positionAt(2);
+    awaitCopied();
+    cluster.crash(2);
+
+    assertThat(succeed(cluster.viewq("standby promote wh01 --dry-run")).out())
+        .contains("n3", "Nothing was changed");
+    assertThat(Fences.of(cluster.mapAt(1), "wh01")).isEmpty();
+    String table = succeed(cluster.viewq("standby promote wh01 --yes")).out();
+
+    assertThat(table).containsPattern("wh01-a +\\d+ +\\d+ +20\\S+Z +0").contains("NOT fenced");
+    assertThat(cluster.readyIn("wh01-a", 3)).isOne();
+    assertThat(keptOfZone("standby promote wh01 --json"))
+        .isBetween(acknowledged, positionAt(3) - 1);
+    assertThat(cluster.get(3, "/v1/zones/wh01-a/operations/" + session + ":1").toString())
+        .contains("session_expired");
+    assertFails("resume --site=wh01", ExitCode.REFUSED, "--old-nodes-stopped");
+    assertThat(resumeOverHttp()).contains("not fenced");
+    assertFails("zone move wh01-a", ExitCode.REFUSED, "may still serve");
+    assertFails("standby remove wh01 --force", ExitCode.REFUSED, "standby discard");
+    assertThat(isQuarantined(3)).isTrue();
+
+    succeed(cluster.viewq("resume --site=wh01 --old-nodes-stopped"));
+    assertThat(isQuarantined(3)).isFalse();
+  }
+
+  @Test
+  void aRevocationIsUnconfirmedUntilTheOldNodesAreFenced() throws Exception {
+    addStandby();
+    succeed(
+        run(
+            "token",
+            cluster.files().toString(),
+            "--role=supervisor",
+            "--site=wh01",
+            "--name=stolen"));
+    cluster.crash(2);
+    succeed(cluster.viewq("standby promote wh01 --yes"));
+
+    assertFails("revoke --name=stolen", ExitCode.UNAVAILABLE, "wh01 are not fenced");
+
+    cluster.start(2);
+    awaitFenced();
+    succeed(cluster.viewq("revoke --name=stolen"));
+    succeed(cluster.viewq("resume --site=wh01"));
+    assertThat(cluster.readyIn("wh01-a", 2)).as("passed on by the old node").isOne();
+  }
+
+  @Test
+  void aFalseAlarmIsUndoneWithAllThatTheSiteDidMeanwhile() throws Exception {
+    addStandby();
+    cluster.crash(3);
+    cluster.enqueue("wh01-a");
+    cluster.crash(2);
+    cluster.start(3);
+    await(() -> cluster.get(3, "/v1/node/report").path("copies").size() == 2);
+    succeed(cluster.viewq("standby promote wh01 --yes"));
+    assertThat(cluster.readyIn("wh01-a", 3)).isOne();
+    long kept = keptOfZone("standby promote wh01 --json");
+    cluster.start(2);
+    awaitFenced();
+    cluster.crash(2);
+    cluster.start(2);
+    succeed(cluster.viewq("resume --site=wh01"));
+    await(() -> cluster.get(2, "/v1/node/report").path("copies").size() == 2);
+
+    assertFails("standby promote wh01 --to=wh01 --yes", ExitCode.REFUSED, "--force");
+    assertThat(keptOfZone("standby promote wh01 --to=wh01 --yes --force --json")).isEqualTo(kept);
+
+    assertThat(cluster.readyIn("wh01-a", 2)).isEqualTo(2);
+    assertThat(isQuarantined(2)).isTrue();
+    awaitFenced();
+    succeed(cluster.viewq("resume --site=wh01"));
+  }
+
+  @Test
+  void aGroupWithoutACopyBeginsEmptyOnlyOnRequest() throws Exception {
+    cluster.crash(2);
+    succeed(cluster.viewq("standby add wh01 --at=hq --mbit=8"));
+
+    assertFails("standby promote wh01 --yes", ExitCode.UNAVAILABLE, "no copy of groups 4-5");
+    assertThat(Fences.of(cluster.mapAt(1), "wh01")).isEmpty();
+
+    succeed(cluster.viewq("standby promote wh01 --yes --start-empty"));
+    assertThat(cluster.get(3, "/v1/zones/wh01-a/queues").get("queues")).isEmpty();
+  }
+
+  private void addStandby() throws Exception {
+    succeed(cluster.viewq("standby add wh01 --at=hq --mbit=8"));
+    awaitCopied();
+  }
+
+  /** Waits until the standby has all that was acknowledged before this call. */
+  private void awaitCopied() throws Exception {
+    long nanos = System.nanoTime();
+    await(
+        () -> {
+          long sinceMillis = Duration.ofNanos(System.nanoTime() - nanos).toMillis();
+          JsonNode standby = cluster.get(1, "/v1/standbys").path("standbys").path(0);
+          return standby.path("whole_groups").asInt(0) == 2
+              && standby.get("lag_ms").asLong() < sinceMillis;
+        });
+  }
+
+  private void awaitFenced() throws Exception {
+    await(
+        () ->
+            !Fences.isUnfenced(cluster.mapAt(1), "wh01")
+                && !Fences.isUnfenced(cluster.mapAt(2), "wh01")
+                && !Fences.isUnfenced(cluster.mapAt(3), "wh01")
+                && Fences.keepsOldData(cluster.mapAt(2), "wh01"));
+  }
+
+  private long keptOfZone(String line) {
+    return Json.MAPPER
+        .readTree(succeed(cluster.viewq(line)).out())
+        .get("groups")
+        .valueStream()
+        .filter(it -> it.get("held").has("wh01-a"))
+        .findFirst()
+        .orElseThrow()
+        .get("kept_to_position")
+        .asLong();
+  }
+
+  private String resumeOverHttp() throws Exception {
+    JsonNode quarantine =
+        cluster.get(3, "/v1/quarantines?zone_prefix=wh01-").get("quarantines").get(0);
+    return cluster
+        .post(
+            3,
+            "/v1/resume",
+            "{\"group\": %s, \"era\": %s}"
+                .formatted(quarantine.get("group"), quarantine.get("era")))
+        .toString();
+  }
+
+  private long positionAt(int node) throws Exception {
+    return cluster.get(node, "/v1/zones/wh01-a/queues/pick").get("position").asLong();
+  }
+
+  private boolean isQuarantined(int node) throws Exception {
+    return cluster.get(node, "/v1/zones/wh01-a/queues/pick").path("quarantined").asBoolean(false);
+  }
+
+  private void assertFails(String line, ExitCode code, String cause) {
+    Outcome outcome = cluster.viewq(line);
+    assertThat(outcome.exitCode()).as("%s", outcome).isEqualTo(code.number());
+    assertThat(outcome.err()).contains(cause);
+  }
+}

@@ -1,0 +1,195 @@
+package io.viewq.simulator.directory;
+
+import static io.viewq.simulator.directory.PromotionStory.HOST;
+import static io.viewq.simulator.directory.PromotionStory.REPLICAS;
+import static io.viewq.simulator.directory.PromotionStory.SITE;
+
+import io.viewq.cluster.topology.Fence;
+import io.viewq.cluster.topology.Fences;
+import io.viewq.cluster.topology.MapChange;
+import io.viewq.cluster.topology.Site;
+import io.viewq.cluster.topology.Standbys;
+import io.viewq.cluster.topology.Topology;
+import io.viewq.group.flush.Consent;
+import io.viewq.simulator.cluster.Node;
+import io.viewq.simulator.core.Dice;
+import io.viewq.simulator.core.World;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * A site with a standby is lost or cut off while zones move, split or switch. The operator promotes
+ * the other side, may undo that, and at last discards the old data. Machines restart at any step.
+ */
+public final class PromotionRun {
+  private static final int SETTLE_MILLIS = 20_000;
+
+  private final Dice dice;
+  private final PromotionStory story;
+  private final Operator operator;
+  private final Machines machines;
+
+  public PromotionRun(World world) {
+    dice = world.newDice();
+    story = new PromotionStory(world, dice.chance(0.5) ? "" : "north");
+    operator = story.operator;
+    machines = story.machines;
+  }
+
+  public void run() {
+    story.addStandby(dice.chance(0.7) ? REPLICAS : dice.between(1, 2));
+    for (int rounds = 1; rounds > 0; rounds--) {
+      if (dice.chance(0.9)) {
+        var _ = story.awaitCurrent();
+      }
+      story.eras.forgetEnqueues();
+      change(dice.between(0, 3));
+      loseOneSide();
+    }
+    story.eras.loseTrackOfResumes();
+    story.story.finish();
+  }
+
+  private void loseOneSide() {
+    Topology map = operator.map();
+    String place = map.site(SITE).orElseThrow().place();
+    String other = place.equals(SITE) ? HOST : SITE;
+    boolean losesOrigin = Standbys.of(map, SITE).orElseThrow().switching() && dice.chance(0.5);
+    String lost = losesOrigin ? other : place;
+    List<Node> old = story.machinesAt(lost);
+    machines.cutOff(old);
+    boolean isDestroyed = dice.chance(0.2);
+    if (isDestroyed || dice.chance(0.3)) {
+      machines.runFor(dice.spread(1, 3_000));
+      old.forEach(isDestroyed ? Node::wipe : Node::reboot);
+    }
+    disturb();
+    machines.runFor(dice.spread(10, 10_000));
+
+    Optional<Fence> fence = story.promote(losesOrigin ? place : other);
+    if (fence.isEmpty()) {
+      bringBack(old);
+    } else {
+      followPromotion(fence.get(), old, isDestroyed);
+    }
+    story.eras.loseTrackOfResumes();
+    operator.recoverGroups();
+    operator.awaitSettled(SETTLE_MILLIS);
+  }
+
+  private void followPromotion(Fence fence, List<Node> old, boolean isDestroyed) {
+    disturb();
+    boolean returnsEarly = dice.chance(0.25);
+    if (returnsEarly) {
+      old.forEach(Node::start);
+      machines.reunite();
+    }
+    boolean isUndoneAtOnce = returnsEarly && !isDestroyed && dice.chance(0.3);
+    if (isUndoneAtOnce) {
+      machines.runFor(dice.spread(1, 3_000));
+    } else {
+      story.recover(fence);
+      story.requireKeptAsTold(fence);
+      workOnBothSides(old);
+    }
+    bringBack(old);
+    if (Fences.of(operator.map(), SITE).stream()
+        .flatMap(it -> it.nodes().stream())
+        .allMatch(it -> operator.map().find(it).isPresent())) {
+      story.awaitConfirmed(fence);
+    }
+    if (!isDestroyed && !isUndoneAtOnce) {
+      story.requireGapIsKept(fence);
+    }
+    if (isUndoneAtOnce || (!isDestroyed && dice.chance(0.4))) {
+      undo(fence);
+    }
+    story.vouch();
+    story.resume();
+  }
+
+  private void workOnBothSides(List<Node> old) {
+    for (int steps = dice.between(0, 4); steps > 0; steps--) {
+      switch (dice.between(0, 4)) {
+        case 0 -> story.resume();
+        case 1 -> {
+          story.vouch();
+          story.resume();
+        }
+        case 2 -> recoverAt(old);
+        case 3 -> change(1);
+        default -> disturb();
+      }
+      machines.runFor(dice.spread(100, 5_000));
+    }
+  }
+
+  /** Someone at the site that is cut off restarts it, and tries to recover its groups. */
+  private void recoverAt(List<Node> old) {
+    List<Node> away = old.stream().filter(it -> machines.sideOf(it) != 0).toList();
+    away.forEach(Node::reboot);
+    away.stream().skip(dice.between(0, 1)).forEach(Node::start);
+    machines.runFor(3_000);
+    for (Node machine : away) {
+      machine
+          .running()
+          .ifPresent(
+              node -> {
+                var _ =
+                    node.host()
+                        .recover(
+                            group ->
+                                Optional.of(Consent.TO_NEWEST_LOG)
+                                    .filter(_ -> node.groups().contains(group)));
+              });
+    }
+  }
+
+  private void undo(Fence promotion) {
+    disturb();
+    Optional<Fence> undoing = story.promote(promotion.place());
+    if (undoing.isPresent()) {
+      story.recover(undoing.get());
+      story.requireOldSideIsBack(promotion);
+      machines.runFor(dice.spread(100, 5_000));
+      machines.world.trace().reach("promotion undone");
+    }
+  }
+
+  /** A removed node stops at its peers' hellos, which only real links act on. */
+  private void bringBack(List<Node> old) {
+    old.forEach(Node::start);
+    disturb();
+    story.story.reunite(
+        () -> old.stream().filter(it -> !Operator.isIn(operator.map(), it)).forEach(Node::crash));
+  }
+
+  private void disturb() {
+    story.story.disturb(dice);
+  }
+
+  /** The last may still be under way afterwards. */
+  private void change(int count) {
+    for (int left = count; left > 0; left--) {
+      Topology map = operator.map();
+      String site = dice.pick(map.sites().stream().map(Site::name).toList());
+      boolean isMade =
+          switch (dice.between(0, 6)) {
+            case 0 -> operator.move(dice.pick(story.story.zones()), dice.chance(0.7) ? SITE : site);
+            case 1 -> operator.move(SITE + "-dock", dice.chance(0.5) ? site : "");
+            case 2 -> operator.halve(dice.pick(Standbys.groupsOf(map, SITE)), dice.between(1, 9));
+            case 3 -> operator.replace(dice.pick(map.stayingAt(site)));
+            case 4 -> operator.add(dice.chance(0.5) ? SITE : HOST, 1);
+            default ->
+                operator
+                    .change(
+                        new MapChange.SwitchSite(SITE, Standbys.of(map, SITE).orElseThrow().host()))
+                    .isPresent();
+          };
+      if (isMade && (left > 1 || dice.chance(0.3))) {
+        operator.awaitSettled(SETTLE_MILLIS);
+      }
+      machines.runFor(dice.spread(10, 3_000));
+    }
+  }
+}
