@@ -12,7 +12,7 @@ import io.viewq.protocol.wire.Sought;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.SortedSet;
+import java.util.NavigableSet;
 import java.util.TreeSet;
 
 /**
@@ -30,7 +30,7 @@ record SiteQueues(List<QueueInfo> queues, List<Integer> silent) {
             .setSought(Sought.ALL_QUEUES)
             .setLimit(Limits.TASKS_PER_REQUEST);
     List<QueueInfo> queues = new ArrayList<>();
-    SortedSet<Integer> silent = new TreeSet<>();
+    NavigableSet<Integer> silent = new TreeSet<>();
     Found page;
     do {
       page = client.search(search.build()).deadline(TIMEOUT).run();
