@@ -63,6 +63,17 @@ The simulator's `nodesThatAllStallByTurnsAreSoonLeftAlone` fails without the hab
 
 On a quiet machine, in one trial each with 200,000 tasks, the final judge gave 1,066 ms for `slow-link` in the first 5 s and 52 after. `slow-disk` gave 271 and 327. Both miss the target of 250, and neither was traced.
 
+## Echoes that travel with the next probe
+
+On 27 machines with eight neighbours each, a lightly loaded pair of nodes sent each other 100 heartbeats, 100 probes, 100 echoes and up to 100 bare acknowledgements a second.
+That was about half of a loaded server's packets, and packets cost those machines more than the node itself did.
+
+So an echo now waits for the next frame or probe, a tick at most, and a reading leaves one unanswered probe out. A lag so reads up to 10 ms lower than before.
+Probing every second tick would save as much, but would halve the samples of loss too.
+
+Five local nodes at 100 operations a second sent 6,900 TCP segments a second, against 9,200 before and 5,000 with 0.4.0, once each. Their CPU did not differ measurably on a busy machine.
+The simulator still works its echoes out as if they were sent at once.
+
 ## Tests
 
 `PathScenariosTest` has each rule, with a stream of small writes. The simulator works the echoes out from its links' queues and sends no probes, which would double its events. It now also models TCP's repairs.

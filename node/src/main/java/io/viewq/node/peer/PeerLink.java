@@ -111,6 +111,7 @@ public final class PeerLink {
   private long calls;
   private long echoes;
   private long checkedCall;
+  private boolean mayHoldEcho;
   private volatile Reading reading = Reading.NONE;
   // Counts the check that sent that call, and is 0 once it has been echoed.
   private int checksAwaitingEcho;
@@ -176,9 +177,11 @@ public final class PeerLink {
   /** Takes a data link's {@link #reading}, and sends the next probe. */
   void probe() {
     if (channel.isActive() && channel.config().isAutoRead()) {
-      reading =
-          TcpOptions.read(channel, (int) (calls - echoes), isAmidBulk ? Bulk.MESSAGE : Bulk.NONE);
+      // The peer may be holding the echo of one.
+      int unanswered = (int) Math.max(0, calls - echoes - 1);
+      reading = TcpOptions.read(channel, unanswered, isAmidBulk ? Bulk.MESSAGE : Bulk.NONE);
       call();
+      mayHoldEcho = true;
     } else {
       reading = Reading.NONE;
     }
@@ -198,14 +201,32 @@ public final class PeerLink {
     reserve(Integer.BYTES).writeInt(signal);
   }
 
+  /**
+   * One echo after each probe waits for the next frame or probe, since echoes that went alone, and
+   * TCP's acknowledgements of them, would be half of a lightly loaded node's packets. If this end
+   * stops probing, the peer's next call brings both echoes.
+   */
+  private void echo() {
+    if (mayHoldEcho) {
+      mayHoldEcho = false;
+      chunkWithRoomFor(Integer.BYTES).writeInt(ECHO);
+    } else {
+      signal(ECHO);
+    }
+  }
+
   private ByteBuf reserve(int needed) {
+    sentSinceCheck = true;
+    endRest();
+    flush.markDue();
+    return chunkWithRoomFor(needed);
+  }
+
+  private ByteBuf chunkWithRoomFor(int needed) {
     if (chunk == null || chunk.writableBytes() < needed) {
       writeChunk();
       chunk = channel.alloc().directBuffer(Math.max(CHUNK_BYTES, needed));
     }
-    sentSinceCheck = true;
-    endRest();
-    flush.markDue();
     return chunk;
   }
 
@@ -401,7 +422,7 @@ public final class PeerLink {
       switch (signal) {
         case CALL -> {
           neverRests = true;
-          signal(ECHO);
+          echo();
         }
         case ECHO -> {
           if (++echoes >= checkedCall) {

@@ -166,6 +166,19 @@ class MeshTest {
     one.awaitLink(2, "TCP counts packets", link -> probe(link).packets() >= 10);
   }
 
+  @Test
+  void aPeerThatStopsProbingStillEchoesAllProbes() throws Exception {
+    Peer one = new Peer(1);
+    Peer two = new Peer(2);
+    assertThat(next(one.events)).isEqualTo("connected n2");
+    assertThat(next(two.events)).isEqualTo("connected n1");
+    two.awaitLink(1, "it has probed", link -> !probe(link).equals(Reading.NONE));
+
+    one.awaitLink(2, "many probes have gone", link -> probe(link).packets() >= 40);
+
+    one.awaitLink(2, "no probe waits", link -> probe(link).unansweredProbes() == 0);
+  }
+
   private static Reading probe(PeerLink link) {
     link.probe();
     return link.reading();
