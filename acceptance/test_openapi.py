@@ -124,6 +124,7 @@ class OpenApiTest(unittest.TestCase):
         self.tour_a_crash_loop()
         self.tour_waves()
         self.tour_steps()
+        self.tour_locks()
         self.tour_reads()
         self.tour_events()
 
@@ -223,6 +224,16 @@ class OpenApiTest(unittest.TestCase):
         self.call("enqueue", {"queue": "job", "tasks": [{"id": "pick", "payload": 1}, pack]})
         (task,) = self.call("listTasks", queue="job", state="blocked")["tasks"]
         self.assertEqual(task["waiting_for"], ["pick"])
+
+    def tour_locks(self) -> None:
+        self.call("configure", {"lock": "aisle", "capacity": 2})
+        tasks = [{"id": f"in-{n}", "payload": 1, "locks": [f"bin-{n}", "aisle"]} for n in range(3)]
+        self.call("enqueue", {"queue": "aisles", "tasks": tasks})
+        claims = self.call("claim", {"queues": ["aisles"], "max": 3})["tasks"]
+        self.assertEqual([it["locks"] for it in claims], [it["locks"] for it in tasks[:2]])
+        self.assertEqual(self.call("claim", {"task": "in-2"})["error"]["locks"], ["aisle"])
+        aisle = self.call("getLock", lock="aisle")
+        self.assertEqual([it["id"] for it in aisle["holders"]], ["in-0", "in-1"])
 
     def tour_reads(self) -> None:
         for task in "abcz":
@@ -542,7 +553,7 @@ def _edges(contract: Contract, rule: Json) -> Iterator[tuple[object, bool]]:
     def item(place: int) -> object:
         if "token" in fields:
             return {"task": f"t{place}", "token": 1}
-        return {"payload": 0} if fields else "q"
+        return {"payload": 0} if fields else f"q{place}" if rule.get("uniqueItems") else "q"
 
     for bound, step in (("min", -1), ("max", 1)):
         for beyond in (0, step):

@@ -151,7 +151,7 @@ paths:
                           $ref: "#/components/schemas/State"
                         conflict:
                           description: >-
-                            Present if that task, finished or not, has another queue, payload, lock, tag, reply_to or
+                            Present if that task, finished or not, has another queue, payload, locks, tag, reply_to or
                             after, or a shorter delay. Yours will then not be carried out.
                           const: true
         default: { $ref: "#/components/responses/Error" }
@@ -440,7 +440,7 @@ paths:
     post:
       tags: [Writes]
       operationId: configure
-      summary: Change the named settings of a queue
+      summary: Change the named settings of a queue, or a lock's capacity
       parameters:
         - $ref: "#/components/parameters/Zone"
         - $ref: "#/components/parameters/OperationId"
@@ -452,8 +452,10 @@ paths:
             schema:
               type: object
               additionalProperties: false
-              required: [queue]
+              anyOf: [required: [queue], required: [lock, capacity]]
               properties:
+                lock: { $ref: "#/components/schemas/Name", description: It takes only a `capacity`. }
+                capacity: { $ref: "#/components/schemas/Capacity" }
                 queue: { $ref: "#/components/schemas/Name" }
                 paused: { type: boolean, description: A paused queue gives out nothing. }
                 lease_ms: { $ref: "#/components/schemas/Lease" }
@@ -470,17 +472,29 @@ paths:
                 on_overdue:
                   description: Whether a task stays with its holder when the lease runs out.
                   enum: [hold, requeue]
+              examples:
+                - { lock: aisle-7, capacity: 3 }
+                - { queue: forklift, paused: false, backoff_ms: 0, max_backoff_ms: 9000, max_attempts: 5, on_overdue: hold }
             example: { queue: forklift, lease_ms: 600000 }
       responses:
         "200":
-          description: All of the queue's settings.
+          description: All of the queue's settings, or the lock's capacity.
           headers: { Idempotency-Key: { $ref: "#/components/headers/Echo" } }
           content:
             application/json:
               schema:
-                allOf:
-                  - $ref: "#/components/schemas/Written"
-                  - $ref: "#/components/schemas/Settings"
+                allOf: [$ref: "#/components/schemas/Written"]
+                anyOf: [required: [queue, paused, lease_ms, max_attempts, on_overdue], required: [lock, capacity]]
+                properties:
+                  lock: { type: string }
+                  capacity: { $ref: "#/components/schemas/Capacity" }
+                  queue: { type: string }
+                  paused: { type: boolean }
+                  lease_ms: { $ref: "#/components/schemas/Lease" }
+                  backoff_ms: { $ref: "#/components/schemas/Delay" }
+                  max_backoff_ms: { $ref: "#/components/schemas/Delay" }
+                  max_attempts: { type: integer, format: int32, minimum: 1 }
+                  on_overdue: { enum: [hold, requeue] }
         default: { $ref: "#/components/responses/Error" }
 
   /v1/zones/{zone}/tasks/{id}:
@@ -663,20 +677,26 @@ paths:
     get:
       tags: [Reads]
       operationId: getLock
-      summary: Find a lock's holder
+      summary: Read a lock's capacity and holders
       parameters:
         - $ref: "#/components/parameters/Zone"
         - { name: lock, in: path, required: true, schema: { $ref: "#/components/schemas/Name" } }
       responses:
         "200":
-          description: A free lock has no `holder` and no `task`.
+          description: "`holder` and `task` are those of the oldest claim. A free lock has neither."
           content:
             application/json:
               schema:
                 allOf: [$ref: "#/components/schemas/Ordered"]
-                required: [lock]
+                required: [lock, capacity, held, holders]
                 properties:
                   lock: { type: string }
+                  capacity: { $ref: "#/components/schemas/Capacity" }
+                  held: { type: integer, format: int32, minimum: 0, description: "How many tasks hold it, overdue ones included." }
+                  holders:
+                    description: The first 1,000 of those tasks, oldest claim first, without `payload` and `reason`.
+                    type: array
+                    items: { $ref: "#/components/schemas/Task" }
                   holder: { type: string }
                   task: { $ref: "#/components/schemas/Task" }
         default: { $ref: "#/components/responses/Error" }
@@ -1714,7 +1734,13 @@ components:
         delay_ms: { $ref: "#/components/schemas/Delay" }
         lock:
           $ref: "#/components/schemas/Name"
-          description: Of a zone's tasks with one lock, at most one is held at a time.
+          description: Of a zone's tasks with one lock, only as many as its capacity are held at a time.
+        locks:
+          description: In place of `lock`. A claim takes all or none.
+          type: array
+          maxItems: 8
+          uniqueItems: true
+          items: { $ref: "#/components/schemas/Name" }
         tag: { $ref: "#/components/schemas/Name", description: "Such as its wave's. See `where`." }
         after:
           description: It is blocked until these tasks are completed, and cancelled if one of them is.
@@ -1763,8 +1789,19 @@ components:
         lease_ms: { $ref: "#/components/schemas/Count", description: "In `held`, what remains." }
         resumed: { $ref: "#/components/schemas/Count", description: "In `held`, how many sessions its worker has opened while holding it." }
         lock: { type: string }
+        locks: { $ref: "#/components/schemas/Locks" }
         tag: { type: string }
         enqueued_at: { $ref: "#/components/schemas/Time" }
+    Locks:
+      description: Present if the task was enqueued with `locks`. Its `lock` is then the first of them.
+      type: array
+      items: { type: string }
+    Capacity:
+      description: How many tasks may hold the lock at once. The default is 1, and 0 closes it. Lowering it evicts nobody.
+      type: integer
+      format: int32
+      minimum: 0
+      maximum: 1000000
     Generation:
       type: integer
       format: int64
@@ -1789,6 +1826,7 @@ components:
         cancel_requested: { type: boolean }
         payload: { $ref: "#/components/schemas/Payload", description: Absent once it has finished. }
         lock: { type: string }
+        locks: { $ref: "#/components/schemas/Locks" }
         tag: { type: string }
         holder: { type: string }
         result: { $ref: "#/components/schemas/Payload" }
@@ -1820,6 +1858,7 @@ components:
         worker: { type: string, description: "The task's holder, also if this change took it away." }
         by: { type: string, description: The worker whose session made the change. A timer has none. }
         lock: { type: string }
+        locks: { $ref: "#/components/schemas/Locks" }
         tag: { type: string }
         reason: { type: string }
         result: { $ref: "#/components/schemas/Payload" }
@@ -1909,6 +1948,7 @@ components:
             cause: { type: string, description: "`quarantined`, with `no_quorum` or `task_unavailable`, if the zone waits for a resume." }
             state: { $ref: "#/components/schemas/State" }
             holder: { type: string }
+            locks: { type: array, items: { type: string }, description: Those of the task's locks that have no place left. }
             task: { type: string, description: "In a `complete` of many tasks, the first that was refused." }
             generation: { $ref: "#/components/schemas/Generation" }
             next: { type: string }

@@ -50,6 +50,7 @@ import io.viewq.service.Caller;
 import io.viewq.service.holders.HolderWaits;
 import io.viewq.state.events.CursorFormat;
 import io.viewq.state.levels.Program;
+import io.viewq.state.tasks.LogVersion;
 import io.viewq.state.validation.ValidRequest;
 import java.util.List;
 import java.util.Map;
@@ -126,7 +127,20 @@ final class NodeBackend implements Backend {
   public void submit(ValidRequest request, Caller caller) {
     switch (request.kind()) {
       case RESUME, SEARCH, READ_EVENTS -> submitWide(request, caller);
-      default -> rerouter.submit(request, caller);
+      default -> submitToZone(request, caller);
+    }
+  }
+
+  private void submitToZone(ValidRequest request, Caller caller) {
+    if (request.level3Field().isEmpty()
+        || LogVersion.at(node.directory().map().level()).isAtLeast(LogVersion.V8)) {
+      rerouter.submit(request, caller);
+    } else {
+      caller.reply(
+          Replies.failure(
+              ErrorCode.INVALID_REQUEST,
+              "`%s` works only from level 3 on, which needs 'viewq cluster upgrade'."
+                  .formatted(request.level3Field())));
     }
   }
 

@@ -147,6 +147,8 @@ final class Service {
     } else if (call.request().kind() == Request.KindCase.RESUME
         && !state.level().logVersion().isAtLeast(LogVersion.V8)) {
       return Refusals.NO_QUORUM; // This replica has yet to apply the era's first view.
+    } else if (!call.request().level3Field().isEmpty() && !state.level().willSend(LogVersion.V8)) {
+      return Refusals.NO_QUORUM; // The node that passed it on has heard of the level sooner.
     } else if (!hasRoomFor(call)) {
       return Refusals.OVERLOADED;
     } else if ((diskLow || logCrowded) && addsTasks(call)) {

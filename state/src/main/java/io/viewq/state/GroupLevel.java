@@ -66,6 +66,11 @@ public final class GroupLevel {
     return source.wanted() > level;
   }
 
+  /** Whether a write that is taken now will be sent in at least that version. */
+  public boolean willSend(LogVersion version) {
+    return logVersion.isAtLeast(version) || LogVersion.at(source.wanted()).isAtLeast(version);
+  }
+
   /** Passes on the level to log, if the group has yet to reach it. */
   public void sendIfBehind(IntConsumer send) {
     if (isBehind()) {

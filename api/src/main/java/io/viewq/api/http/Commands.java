@@ -69,6 +69,7 @@ final class Commands {
           .optional("delay_ms", int64(NewTask.DELAY_MS_FIELD_NUMBER))
           .optional("after", Commands::readAfter)
           .optional("lock", text(NewTask.LOCK_FIELD_NUMBER))
+          .optional("locks", Commands::readLocks)
           .optional("reply_to", text(NewTask.REPLY_TO_FIELD_NUMBER))
           .optional("tag", text(NewTask.TAG_FIELD_NUMBER));
 
@@ -163,7 +164,9 @@ final class Commands {
 
   private static final Shape<WireWriter> CONFIGURE =
       Shape.<WireWriter>empty()
-          .required("queue", text(Configure.QUEUE_FIELD_NUMBER))
+          .optional("queue", text(Configure.QUEUE_FIELD_NUMBER))
+          .optional("lock", text(Configure.LOCK_FIELD_NUMBER))
+          .optional("capacity", int32(Configure.CAPACITY_FIELD_NUMBER))
           .optional("paused", bool(Configure.PAUSED_FIELD_NUMBER))
           .optional("lease_ms", int64(Configure.LEASE_MS_FIELD_NUMBER))
           .optional("max_attempts", int32(Configure.MAX_ATTEMPTS_FIELD_NUMBER))
@@ -330,6 +333,10 @@ final class Commands {
 
   static void readAfter(WireWriter task, JsonBody json) throws InvalidRequestException {
     json.array(Limits.AWAITED_TASKS, () -> task.text(NewTask.AFTER_FIELD_NUMBER, json.string()));
+  }
+
+  static void readLocks(WireWriter task, JsonBody json) throws InvalidRequestException {
+    json.array(Limits.LOCKS_PER_TASK, () -> task.text(NewTask.LOCKS_FIELD_NUMBER, json.string()));
   }
 
   private static void readQueues(WireWriter claim, JsonBody json) throws InvalidRequestException {

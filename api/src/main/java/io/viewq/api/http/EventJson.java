@@ -44,6 +44,7 @@ final class EventJson {
         .putIf(event.hasWorker(), WORKER, event.getWorker())
         .putIf(event.hasBy(), BY, event.getBy())
         .putIf(event.hasLock(), LOCK, event.getLock())
+        .stringsIfAny("locks", event.getLocksList())
         .putIf(event.hasTag(), TAG, event.getTag())
         .putIf(event.hasReason(), REASON, event.getReason());
     if (event.hasResult()) {

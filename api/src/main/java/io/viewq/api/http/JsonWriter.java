@@ -136,6 +136,10 @@ final class JsonWriter {
   }
 
   /** Writes each item as its {@code toString}. */
+  JsonWriter stringsIfAny(String name, List<?> items) {
+    return items.isEmpty() ? this : strings(name, items);
+  }
+
   JsonWriter strings(String name, List<?> items) {
     out.writeArrayPropertyStart(name);
     items.forEach(item -> out.writeString(item.toString()));

@@ -1,9 +1,11 @@
 package io.viewq.api.http;
 
 import io.netty.handler.codec.http.HttpResponseStatus;
+import io.viewq.protocol.LockFields;
 import io.viewq.protocol.wire.Changed;
 import io.viewq.protocol.wire.ClaimedTask;
 import io.viewq.protocol.wire.Completed;
+import io.viewq.protocol.wire.Configured;
 import io.viewq.protocol.wire.EnqueuedTask;
 import io.viewq.protocol.wire.EventPage;
 import io.viewq.protocol.wire.Failure;
@@ -98,10 +100,7 @@ public final class ReplyJson {
       case CLAIMS -> json.objects("tasks", reply.getClaims().getTasksList(), ReplyJson::claim);
       case COMPLETED -> completed(json, reply.getCompleted());
       case CHANGED -> changed(json, reply.getChanged());
-      case CONFIGURED ->
-          settings(
-              json.put("queue", reply.getConfigured().getQueue()),
-              reply.getConfigured().getSettings());
+      case CONFIGURED -> configured(json, reply.getConfigured());
       case SESSION_OPENED ->
           json.put("session", reply.getSessionOpened().getSession())
               .put("worker", reply.getSessionOpened().getWorker())
@@ -141,6 +140,7 @@ public final class ReplyJson {
       json.put("state", failure.getState());
     }
     json.putIf(failure.hasHolder(), "holder", failure.getHolder())
+        .stringsIfAny("locks", failure.getLocksList())
         .putIf(failure.hasTask(), "task", failure.getTask())
         .putIf(failure.hasNext(), "next", failure.getNext());
     if (failure.getCause() == FailureCause.QUARANTINED) {
@@ -160,6 +160,7 @@ public final class ReplyJson {
         .put("token", task.getToken())
         .put("lease_ms", task.getLeaseMs())
         .putIf(task.hasLock(), "lock", task.getLock())
+        .stringsIfAny("locks", task.getLocksList())
         .putIf(task.hasTag(), "tag", task.getTag())
         .timeIf(task.hasEnqueuedAtMs(), "enqueued_at", task.getEnqueuedAtMs());
     if (task.hasResumed()) {
@@ -205,8 +206,20 @@ public final class ReplyJson {
     }
   }
 
-  private static void lock(JsonWriter json, LockInfo lock) {
-    json.put("lock", lock.getLock());
+  private static void configured(JsonWriter json, Configured configured) {
+    if (configured.hasLock()) {
+      json.put("lock", configured.getLock()).put("capacity", configured.getCapacity());
+    } else {
+      settings(json.put("queue", configured.getQueue()), configured.getSettings());
+    }
+  }
+
+  private static void lock(JsonWriter json, LockInfo sent) {
+    LockInfo lock = LockFields.withHolders(sent);
+    json.put("lock", lock.getLock())
+        .put("capacity", lock.getCapacity())
+        .put("held", lock.getHeld())
+        .objects("holders", lock.getHoldersList(), ReplyJson::task);
     if (lock.hasTask()) {
       json.put("holder", lock.getTask().getHolder())
           .object("task", out -> task(out, lock.getTask()));
@@ -248,6 +261,7 @@ public final class ReplyJson {
         .put("attempt", task.getAttempt())
         .put("cancel_requested", task.getCancelRequested())
         .putIf(task.hasLock(), "lock", task.getLock())
+        .stringsIfAny("locks", task.getLocksList())
         .putIf(task.hasTag(), "tag", task.getTag())
         .putIf(task.hasHolder(), "holder", task.getHolder())
         .putIf(task.hasReason(), "reason", task.getReason())

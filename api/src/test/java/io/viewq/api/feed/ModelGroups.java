@@ -81,7 +81,12 @@ final class ModelGroups {
 
   private record NewTask(
       Key key, Name zone, Name queue, int attempt, Name holder, Name lock, Name tag, long lastEvent)
-      implements EventSubject {}
+      implements EventSubject {
+    @Override
+    public List<Name> listedLocks() {
+      return List.of();
+    }
+  }
 
   private final long cluster;
   private final TreeMap<Integer, Group> groups = new TreeMap<>();

@@ -28,7 +28,9 @@ final class ImportLines {
             .put("id", asGivenId(info.getId()))
             .put("priority", info.getPriority())
             .put("literal", true);
-    if (info.hasLock()) {
+    if (info.getLocksCount() > 0) {
+      info.getLocksList().forEach(line.putArray("locks")::add);
+    } else if (info.hasLock()) {
       line.put("lock", info.getLock());
     }
     if (info.hasTag()) {

@@ -24,7 +24,11 @@ final class Block {
   static final int HAS_LARGE_RESULT = 1 << 9;
   static final int HAS_REASON = 1 << 10;
   static final int HAS_TAG = 1 << 11;
-  static final int ALL_BITS = (1 << 12) - 1;
+
+  /** The number of its further locks is among the numbers, and they follow the first's text. */
+  static final int HAS_LOCKS = 1 << 12;
+
+  static final int ALL_BITS = (1 << 13) - 1;
 
   /** Stands for a shared name that the block has not had yet. The others count from 1. */
   static final int NEW_NAME = 0;

@@ -30,6 +30,7 @@ final class BlockReader {
   private int attempt;
   private long distance;
   private long resultPlace;
+  private int furtherLocks;
 
   // The places of its names.
   private int zone;
@@ -58,7 +59,7 @@ final class BlockReader {
     if (hasUnreadTexts) {
       int optional =
           Integer.bitCount(bits & (Block.HAS_LOCK | Block.HAS_REASON | Block.HAS_RESULT));
-      for (int left = optional; left >= 0; left--) {
+      for (int left = optional + furtherLocks; left >= 0; left--) {
         texts.passText();
       }
     }
@@ -75,6 +76,7 @@ final class BlockReader {
     worker = has(Block.HAS_WORKER) ? readPlace() : 0;
     by = has(Block.IS_BY_OTHER) ? readPlace() : has(Block.IS_BY_WORKER) ? worker : 0;
     tag = has(Block.HAS_TAG) ? readPlace() : 0;
+    furtherLocks = has(Block.HAS_LOCKS) ? numbers.unsignedInt() : 0;
     return true;
   }
 
@@ -123,6 +125,12 @@ final class BlockReader {
     }
     if (has(Block.HAS_LOCK)) {
       event.setLock(texts.text());
+    }
+    if (has(Block.HAS_LOCKS)) {
+      event.addLocks(event.getLock());
+      for (int left = furtherLocks; left > 0; left--) {
+        event.addLocks(texts.text());
+      }
     }
     if (has(Block.HAS_REASON)) {
       event.setReason(texts.text());

@@ -4,6 +4,7 @@ import io.viewq.protocol.wire.Event;
 import io.viewq.rows.Name;
 import io.viewq.rows.RowReader;
 import io.viewq.rows.RowWriter;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Fills one {@link Block} after another. */
@@ -28,6 +29,7 @@ final class BlockWriter {
       EventDetails details) {
     Name worker = task.holder();
     Name lock = task.lock();
+    List<Name> locks = task.listedLocks();
     Name tag = task.tag();
     Name other = by == null || by.equals(worker) ? null : by;
     numbers
@@ -39,7 +41,8 @@ final class BlockWriter {
                 | (details.result() != null ? Block.HAS_RESULT : 0)
                 | (details.resultPlace() != 0 ? Block.HAS_LARGE_RESULT : 0)
                 | (details.reason() != null ? Block.HAS_REASON : 0)
-                | (tag != null ? Block.HAS_TAG : 0))
+                | (tag != null ? Block.HAS_TAG : 0)
+                | (locks.isEmpty() ? 0 : Block.HAS_LOCKS))
         .signed(atMillis - lastMillis)
         .signed(position - lastPosition)
         .unsigned(task.attempt())
@@ -57,6 +60,10 @@ final class BlockWriter {
     task.key().copySecondText(texts);
     if (lock != null) {
       texts.name(lock);
+    }
+    if (!locks.isEmpty()) {
+      numbers.unsigned(locks.size() - 1L);
+      locks.subList(1, locks.size()).forEach(texts::name);
     }
     if (details.reason() != null) {
       texts.text(details.reason());

@@ -2,6 +2,7 @@ package io.viewq.state.events;
 
 import io.viewq.rows.Key;
 import io.viewq.rows.Name;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** What an event tells of its task. It is copied from the task's row straight into the block. */
@@ -18,6 +19,9 @@ public interface EventSubject {
   @Nullable Name holder();
 
   @Nullable Name lock();
+
+  /** Is empty unless the task was given a list, which then begins with its {@link #lock}. */
+  List<Name> listedLocks();
 
   @Nullable Name tag();
 

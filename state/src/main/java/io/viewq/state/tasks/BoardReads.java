@@ -1,6 +1,7 @@
 package io.viewq.state.tasks;
 
 import io.viewq.group.Invariant;
+import io.viewq.protocol.Limits;
 import io.viewq.protocol.ZonePrefix;
 import io.viewq.protocol.wire.ClaimedTask;
 import io.viewq.protocol.wire.History;
@@ -53,7 +54,7 @@ final class BoardReads {
       case GET_WORKER ->
           reply.setWorker(worker(zone, request.getGetWorker().getWorker(), nowMillis));
       case GET_TAG -> reply.setTag(tag(request, nowMillis));
-      case GET_LOCK -> reply.setLock(lock(request, nowMillis));
+      case GET_LOCK -> reply.setLock(lock(request));
       case SEARCH ->
           reply
               .setFound(new Searches(tables, request.getSearch(), nowMillis).page())
@@ -111,10 +112,14 @@ final class BoardReads {
 
   private TaskInfo describe(Request request, Task task) {
     States states = tables.states();
-    TaskInfo.Builder info =
-        request.getWithEpisodes() ? states.describeWithEpisode(task) : states.describe(task);
+    TaskInfo.Builder info = describeWithoutPayload(request, task);
     return (states.isCancelledByRecall(task) ? info : info.setPayload(tables.live().payload(task)))
         .build();
+  }
+
+  private TaskInfo.Builder describeWithoutPayload(Request request, Task task) {
+    States states = tables.states();
+    return request.getWithEpisodes() ? states.describeWithEpisode(task) : states.describe(task);
   }
 
   /** A task that has been forgotten has a history for as long as its events are kept. */
@@ -129,11 +134,19 @@ final class BoardReads {
     return history;
   }
 
-  private LockInfo.Builder lock(Request request, long nowMillis) throws Refusal {
+  private LockInfo.Builder lock(Request request) {
     String name = request.getGetLock().getLock();
-    LockInfo.Builder info = LockInfo.newBuilder().setLock(name);
-    String held = tables.locks().named(Name.of(request.getZone()), Name.of(name)).heldTask();
-    return held == null ? info : info.setTask(task(request, held, nowMillis));
+    Locks.Lock lock = tables.locks().named(Name.of(request.getZone()), Name.of(name));
+    LockInfo.Builder info =
+        LockInfo.newBuilder().setLock(name).setCapacity(lock.capacity()).setHeld(lock.heldCount());
+    for (Key held : lock.heldTasks(Limits.LISTED_HOLDERS)) {
+      Task task = Linked.row(tables.live().peek(held), held);
+      if (!info.hasTask()) {
+        info.setTask(describe(request, task));
+      }
+      info.addHolders(describeWithoutPayload(request, task).clearReason());
+    }
+    return info;
   }
 
   private QueueInfo.Builder queue(Request request, long nowMillis) {

@@ -14,11 +14,15 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the tasks that one claim takes. Ahead of them may stand any number of <em>stale</em> lanes:
- * those whose lock is held, and those whose notice has come due.
+ * those whose lock is full, and those whose notice has come due.
  *
  * <p>The search tidies the stale lanes in its way, which no client can see and which may take many
  * entries. It changes no task. Only once a search has got to its end does the claim take what was
  * found, and all of it in that one entry.
+ *
+ * <p>An offer is <em>shared</em> if its lock has a capacity, or is wanted by a task with several
+ * locks. Taking it can show or hide other offers, so a search <em>pauses</em> there: it finds a
+ * shared offer only as its first and last. {@link FurtherRounds} goes on.
  *
  * <p>The search {@linkplain HeapRoom#make makes room} as it goes, so its callers must keep no row
  * across it.
@@ -41,10 +45,17 @@ final class ClaimSearch {
     @Nullable IndexEntry offer;
 
     Locks.@Nullable Lock lock;
+    boolean isShared;
 
     Walk(TaskQueue queue, List<Key> otherQueues) {
       this.queueKey = queue.key;
       this.otherQueues = otherQueues;
+    }
+
+    void reach(IndexEntry next, Locks.@Nullable Lock itsLock, boolean isShared) {
+      this.offer = next;
+      this.lock = itsLock;
+      this.isShared = isShared;
     }
 
     long priority() {
@@ -63,14 +74,28 @@ final class ClaimSearch {
   /** The tickets of the other offers of those locks, which can then be passed without a read. */
   private Set<Long> ticketsBehindLocks = Set.of();
 
-  // See afterCompletion.
-  private boolean mustEnd;
-  private Set<Name> freedLocks = Set.of();
+  private final Set<Name> freedLocks;
+  private final long nowMillis;
 
-  /** Takes the ranks behind which it need not look in some queues. */
-  ClaimSearch(Tables tables, Map<Key, Rank> ends) {
+  /** See {@link #afterCompletion}. */
+  private boolean mustEnd;
+
+  private boolean hasPaused;
+
+  /**
+   * Takes the ranks behind which it need not look in some queues, and the locks that the claim's
+   * own completion has freed.
+   */
+  ClaimSearch(Tables tables, Map<Key, Rank> ends, Set<Name> freedLocks, long nowMillis) {
     this.ends = ends;
     this.tables = tables;
+    this.freedLocks = freedLocks;
+    this.nowMillis = nowMillis;
+  }
+
+  /** Whether it has stopped at a shared offer. */
+  boolean hasPaused() {
+    return hasPaused;
   }
 
   /**
@@ -91,6 +116,7 @@ final class ClaimSearch {
     if (queue == null || lone == null) {
       return null;
     }
+    KeptLocks.noteClaim(tables, queue, nowMillis);
     tables.budget().spendOnTask();
     return new InRun(queue, lone);
   }
@@ -111,24 +137,22 @@ final class ClaimSearch {
   /**
    * Makes this the second search of a completion's {@code next}, which is too late to defer. The
    * first got to its end, and freeing a lock or adding a reply can only shorten the way. So the
-   * only stale lanes left in it are those of the few tasks that the completion has unblocked.
-   *
-   * @param locks those that the completion has freed
+   * only stale lanes left in it are those of the few tasks that the completion has unblocked. That
+   * does not hold for shared offers, so it pauses before the first.
    */
-  ClaimSearch afterCompletion(Set<Name> locks) {
+  ClaimSearch afterCompletion() {
     mustEnd = true;
-    freedLocks = locks;
     return this;
   }
 
   /** Like the next two, returns false if the budget has run out. */
   private boolean findQueueByQueue(QueueClaim claim) {
     List<Key> queues = claim.queues();
-    for (int i = 0; i < queues.size() && found.size() < claim.max(); i++) {
+    for (int i = 0; i < queues.size() && wantsMore(claim); i++) {
       boolean isRepeated = i > 0 && queues.indexOf(queues.get(i)) < i;
       List<Key> later = i + 1 < queues.size() ? queues.subList(i + 1, queues.size()) : List.of();
       Walk walk = isRepeated ? null : enter(queues.get(i), later);
-      while (walk != null && found.size() < claim.max()) {
+      while (walk != null && wantsMore(claim)) {
         if (!reachOffer(walk)) {
           return false;
         } else if (walk.offer == null) {
@@ -149,14 +173,14 @@ final class ClaimSearch {
         walks.add(walk);
       }
     }
-    while (found.size() < claim.max()) {
+    while (wantsMore(claim)) {
       for (Walk walk : walks) {
-        if (walk.offer == null && !reachOffer(walk)) {
+        if (walk.offer == null && !hasPaused && !reachOffer(walk)) {
           return false;
         }
       }
       walks.removeIf(walk -> walk.offer == null);
-      if (walks.isEmpty()) {
+      if (walks.isEmpty() || hasPaused) {
         break;
       }
       consider(Collections.min(walks, Comparator.comparingLong(Walk::priority)), claim.max());
@@ -164,7 +188,11 @@ final class ClaimSearch {
     return true;
   }
 
-  /** Moves on to the queue's next offer that is not stale, or to its end. */
+  private boolean wantsMore(QueueClaim claim) {
+    return found.size() < claim.max() && !hasPaused;
+  }
+
+  /** Moves on to the queue's next offer that is not stale, or to its end, unless it pauses. */
   private boolean reachOffer(Walk walk) {
     while (true) {
       tables.room().make();
@@ -186,10 +214,15 @@ final class ClaimSearch {
       queue.readAhead.reach(offer, queue, tables);
       Task task = tables.live().get(notice == null ? offer : notice);
       Locks.Lock lock = task.lock == null ? null : tables.locks().of(task);
-      if (lock == null || (notice == null && lock.holder() == null)) {
-        walk.offer = offer;
-        walk.lock = lock;
+      if (lock == null || (notice == null && lock.isBlank())) {
+        walk.reach(offer, lock, /* isShared= */ false);
         return true;
+      } else if (notice == null && !lock.isFull()) {
+        hasPaused = mustEnd || !found.isEmpty();
+        if (hasPaused || !tryShared(walk, offer, task)) {
+          return hasPaused || walk.offer != null;
+        }
+        continue;
       } else if (!tables.budget().hasLaneIn(queue)) {
         if (!mustEnd) {
           return false;
@@ -201,11 +234,29 @@ final class ClaimSearch {
     }
   }
 
+  /**
+   * Returns whether the task had to be parked, and was. Otherwise the walk has reached it, unless
+   * the budget has run out.
+   */
+  private boolean tryShared(Walk walk, IndexEntry offer, Task task) {
+    KeptLocks kept = new KeptLocks(tables, nowMillis);
+    Locks.Lock obstacle = kept.obstacleOf(task, freedLocks);
+    TaskQueue queue = tables.queues().get(walk.queueKey);
+    if (obstacle == null) {
+      walk.reach(offer, null, /* isShared= */ true);
+    } else if (tables.budget().hasLaneIn(queue)) {
+      kept.park(queue, tables.live().get(offer), obstacle);
+      return true;
+    }
+    return false;
+  }
+
   private @Nullable Walk enter(Key key, List<Key> otherQueues) {
     TaskQueue queue = tables.queues().find(key);
     if (queue == null) {
       return null;
     }
+    KeptLocks.noteClaim(tables, queue, nowMillis);
     tables.locks().reopenLanesOf(queue);
     return new Walk(queue, otherQueues);
   }
@@ -219,7 +270,12 @@ final class ClaimSearch {
     IndexEntry offer = Invariant.present(walk.offer);
     Locks.Lock lock = walk.lock;
     tables.budget().spendOnTask();
-    if (lock == null || (!mustYield(lock, walk) && !locksFound.contains(lock.name))) {
+    if (walk.isShared) {
+      hasPaused = true;
+      if (found.isEmpty()) {
+        found.add(offer);
+      }
+    } else if (lock == null || (!mustYield(lock, walk) && !locksFound.contains(lock.name))) {
       found.add(offer);
       if (found.size() == max) {
         return;
@@ -253,10 +309,10 @@ final class ClaimSearch {
   }
 
   /**
-   * Meeting a held lock again in each of the claim's later queues would read its rows each time.
+   * Meeting a full lock again in each of the claim's later queues would read its rows each time.
    */
   private void parkIn(List<Key> queues, Locks.Lock lock) {
-    for (int i = 0; i < queues.size() && lock.holder() != null && tables.budget().hasLane(); i++) {
+    for (int i = 0; i < queues.size() && lock.isFull() && tables.budget().hasLane(); i++) {
       TaskQueue queue = tables.queues().find(queues.get(i));
       if (queue != null && lock.offerIn(queue) != null) {
         lock.tidy(queue);

@@ -23,7 +23,7 @@ import io.viewq.rows.Name;
 import io.viewq.state.tasks.RecalledOffers.Cleared;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Optional;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +32,19 @@ import org.jspecify.annotations.Nullable;
  * the first change.
  */
 final class Command {
+  /**
+   * A completion's {@code next}, before the completion.
+   *
+   * @param hasPaused whether its search stopped at a shared offer, and so knows nothing beyond that
+   * @param lateReopenings the count of {@link Locks#lateReopenings} before the search
+   */
+  private record Rehearsed(
+      QueueClaim asked,
+      Cleared cleared,
+      Set<Name> freeing,
+      boolean hasPaused,
+      long lateReopenings) {}
+
   private final Tables tables;
   private final Lifecycle lifecycle;
   private final ResultWriter result;
@@ -78,8 +91,12 @@ final class Command {
       case CANCEL -> cancel(write.getCancel());
       case RELEASE -> release(write.getRelease());
       case UPDATE -> update(write.getUpdate());
-      case CONFIGURE ->
-          result.other(Reply.newBuilder().setConfigured(configure(write.getConfigure())).build());
+      case CONFIGURE -> {
+        Configure configure = write.getConfigure();
+        Configured.Builder done =
+            configure.hasLock() ? setCapacity(configure) : configure(configure);
+        result.other(Reply.newBuilder().setConfigured(done).build());
+      }
       case ENQUEUE, CLAIM, COMPLETE, REQUEUE, EXTEND, COMMAND_NOT_SET ->
           throw new Invariant.Violation("a command is in the wrong form");
     }
@@ -93,7 +110,7 @@ final class Command {
   private boolean claim(QueueClaim claim) {
     Cleared cleared = clearWayFor(claim, List.of());
     result.beginClaimed();
-    if (cleared == null || !claim(cleared.claim(), search(cleared), result)) {
+    if (cleared == null || !claim(claim, cleared, search(cleared, Set.of()), Set.of(), result)) {
       return false;
     }
     result.endGrants();
@@ -101,7 +118,9 @@ final class Command {
   }
 
   /** Returns false if the search ran out of lanes. */
-  private boolean claim(QueueClaim claim, ClaimSearch search, Grants grants) {
+  private boolean claim(
+      QueueClaim asked, Cleared cleared, ClaimSearch search, Set<Name> freed, Grants grants) {
+    QueueClaim claim = cleared.claim();
     if (tables.ledger().quarantine.covers(zone.text())) {
       return true;
     }
@@ -119,18 +138,33 @@ final class Command {
       tables.room().make();
       room.add(take(tables.live().get(offers.get(i)), claim, grants));
     }
+    if (search.hasPaused()) {
+      claimInRounds(asked, room, freed, grants);
+    }
     return true;
   }
 
   /** Makes the claim that follows a completion, which has been rehearsed. */
-  private void claimNext(Cleared next, Set<Name> freed, Grants grants) {
+  private void claimNext(Rehearsed next, Grants grants) {
+    if (next.hasPaused() || next.lateReopenings() != tables.locks().lateReopenings) {
+      claimInRounds(next.asked(), new ReplyRoom(next.asked().max()), next.freeing(), grants);
+      return;
+    }
+    ClaimSearch search = search(next.cleared(), next.freeing()).afterCompletion();
     Invariant.check(
-        claim(next.claim(), search(next).afterCompletion(freed), grants),
+        claim(next.asked(), next.cleared(), search, next.freeing(), grants),
         "a rehearsed claim was deferred");
   }
 
-  private ClaimSearch search(Cleared cleared) {
-    return new ClaimSearch(tables, cleared.ends());
+  private void claimInRounds(QueueClaim claim, ReplyRoom room, Set<Name> freed, Grants grants) {
+    if (!tables.ledger().quarantine.covers(zone.text())) {
+      new FurtherRounds(tables, lifecycle, zone, freed, nowMillis)
+          .fill(claim, room, task -> take(task, claim, grants));
+    }
+  }
+
+  private ClaimSearch search(Cleared cleared, Set<Name> freed) {
+    return new ClaimSearch(tables, cleared.ends(), freed, nowMillis);
   }
 
   private ByteString take(Task task, QueueClaim claim, Grants grants) {
@@ -148,7 +182,7 @@ final class Command {
     }
     QueueSettings settings = tables.queues().of(task).settings;
     boolean isReady = tables.states().of(task) == TaskState.READY;
-    if (!isReady || holderOfLock(task.lock) != null || settings.getPaused()) {
+    if (!isReady || !fullLocksOf(task).isEmpty() || settings.getPaused()) {
       throw unavailable(task);
     } else if (tables.ledger().quarantine.covers(zone.text())) {
       throw Refusal.quarantined();
@@ -176,12 +210,11 @@ final class Command {
   private boolean complete(LoggedCompletion complete) throws Refusal {
 
     LoggedClaim asked = complete.next();
-    Cleared next = null;
+    Rehearsed next = null;
     if (asked != null) {
       Task held = heldWith(complete);
-      Name lock = held.lock;
       // Once the task is completed, it is too late to defer.
-      next = rehearse(claimOf(asked), List.of(held.key), lock == null ? Set.of() : Set.of(lock));
+      next = rehearse(claimOf(asked), List.of(held.key), locksOf(held));
       if (next == null) {
         return false;
       }
@@ -194,7 +227,10 @@ final class Command {
       result.completed();
     } else {
       result.beginCompletedWithNext();
-      claimNext(next, task.lock == null ? Set.of() : Set.of(task.lock), result);
+      if (task.hasSeveralLocks()) {
+        tables.locks().reopenLanesOf(zone, next.freeing(), next.cleared().claim().queues());
+      }
+      claimNext(next, result);
       result.endGrants();
     }
     return true;
@@ -203,10 +239,10 @@ final class Command {
   private boolean complete(LoggedCommand.Completions many) throws Refusal {
     Set<Name> locks = new LinkedHashSet<>();
     for (Completion each : many.tasks()) {
-      Optional.ofNullable(heldWith(each).lock).ifPresent(locks::add);
+      locks.addAll(heldWith(each).allLocks());
       tables.budget().spendOnTask();
     }
-    Cleared next = null;
+    Rehearsed next = null;
     if (many.next() != null) {
       next =
           rehearse(
@@ -223,11 +259,10 @@ final class Command {
     lifecycle.dependants().settleAfterCommand(nowMillis);
     Completed.Builder completed = Completed.newBuilder().setCount(many.tasks().size());
     if (next != null) {
-      tables.locks().reopenLanesOf(zone, locks, next.claim().queues());
+      tables.locks().reopenLanesOf(zone, locks, next.cleared().claim().queues());
       Claims.Builder claims = Claims.newBuilder();
       claimNext(
           next,
-          locks,
           (task, payload, token, leaseMillis) ->
               claims.addTasks(Grants.describe(task, payload, token, leaseMillis)));
       completed.setNext(claims);
@@ -237,9 +272,14 @@ final class Command {
   }
 
   /** Returns a completion's {@code next} as it can surely be made after that, or else null. */
-  private @Nullable Cleared rehearse(QueueClaim next, List<Key> completing, Set<Name> freeing) {
+  private @Nullable Rehearsed rehearse(QueueClaim next, List<Key> completing, Set<Name> freeing) {
+    long lateReopenings = tables.locks().lateReopenings;
     Cleared cleared = clearWayFor(next, completing);
-    if (cleared == null || !search(cleared).canEnd(cleared.claim())) {
+    if (cleared == null) {
+      return null;
+    }
+    ClaimSearch search = search(cleared, Set.of());
+    if (!search.canEnd(cleared.claim())) {
       return null;
     }
     for (Name lock : freeing) {
@@ -249,14 +289,21 @@ final class Command {
       }
     }
     lifecycle.dependants().leaveNotedToJobs();
-    return cleared;
+    return new Rehearsed(next, cleared, freeing, search.hasPaused(), lateReopenings);
+  }
+
+  /** Its order is the same on every replica. */
+  private static Set<Name> locksOf(Task task) {
+    if (task.hasSeveralLocks()) {
+      return new LinkedHashSet<>(task.allLocks());
+    }
+    return task.lock == null ? Set.of() : Set.of(task.lock);
   }
 
   /** Returns null if this entry has no room for that. */
   private @Nullable Cleared clearWayFor(QueueClaim claim, List<Key> completing) {
-    return tables.locks().reopenAllButFew(zone)
-        ? new RecalledOffers(tables, lifecycle, zone, nowMillis).clearWayFor(claim, completing)
-        : null;
+    return new RecalledOffers(tables, lifecycle, zone, Set.of(), nowMillis)
+        .clearWayFor(claim, completing);
   }
 
   private boolean requeue(LoggedRequeue requeue) throws Refusal {
@@ -336,6 +383,15 @@ final class Command {
     return Configured.newBuilder().setQueue(queue.name.text()).setSettings(queue.settings);
   }
 
+  private Configured.Builder setCapacity(Configure configure) {
+    Locks.Lock lock = tables.locks().named(zone, Name.of(configure.getLock()));
+    TaskIndexing.keepOutOfRuns(tables, lock);
+    lock.setCapacity(configure.getCapacity());
+    return Configured.newBuilder()
+        .setLock(configure.getLock())
+        .setCapacity(configure.getCapacity());
+  }
+
   private Task heldWith(LoggedHold hold) throws Refusal {
     return heldWith(hold.keyIn(zone, tables.live()), hold.token);
   }
@@ -368,7 +424,8 @@ final class Command {
       TaskInfo info = finished(id);
       throw Refusal.unavailable(
           info.getState(),
-          Name.textOf(holderOfLock(info.hasLock() ? Name.of(info.getLock()) : null)));
+          info.hasLock() ? holderOf(tables.locks().named(zone, Name.of(info.getLock()))) : null,
+          List.of());
     }
     return task;
   }
@@ -378,11 +435,28 @@ final class Command {
   }
 
   private Refusal unavailable(Task task) {
-    Name holder = task.isHeld() ? task.holder : holderOfLock(task.lock);
-    return Refusal.unavailable(tables.states().of(task), Name.textOf(holder));
+    TaskState state = tables.states().of(task);
+    if (task.isHeld()) {
+      return Refusal.unavailable(state, Name.textOf(task.holder), List.of());
+    }
+    List<Locks.Lock> full = fullLocksOf(task);
+    return Refusal.unavailable(
+        state,
+        full.stream().map(this::holderOf).filter(Objects::nonNull).findFirst().orElse(null),
+        tables.budget().version().isAtLeast(LogVersion.V8)
+            ? full.stream().map(lock -> lock.name.text()).toList()
+            : List.of());
   }
 
-  private @Nullable Name holderOfLock(@Nullable Name lock) {
-    return lock == null ? null : tables.locks().named(zone, lock).holder();
+  private List<Locks.Lock> fullLocksOf(Task task) {
+    return tables.locks().allOf(task).stream().filter(Locks.Lock::isFull).toList();
+  }
+
+  /** Returns the worker that has held it for the longest. */
+  private @Nullable String holderOf(Locks.Lock lock) {
+    List<Key> tasks = lock.heldTasks(1);
+    return tasks.isEmpty()
+        ? null
+        : Name.textOf(Linked.row(tables.live().peek(tasks.getFirst()), tasks.getFirst()).holder);
   }
 }

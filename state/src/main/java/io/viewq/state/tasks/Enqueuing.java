@@ -10,7 +10,6 @@ import io.viewq.rows.Key;
 import io.viewq.rows.Name;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 
 /** Applies one {@code enqueue} after another. */
@@ -159,8 +158,7 @@ final class Enqueuing {
       ByteString payload = given.payload();
       tables.budget().spendOnBytes(PayloadComparison.usualBytes(payload));
       boolean isAlike =
-          Objects.equals(live.lock, given.lock())
-              && new PayloadComparison(tables).isLike(live, payload);
+          given.hasLocks(live.allLocks()) && new PayloadComparison(tables).isLike(live, payload);
       return answerAsTaken(key, use, !isAlike);
     }
     return !use.isFreeFor(enqueue) && answerAsTaken(key, use, /* isConflict= */ false);
@@ -177,6 +175,7 @@ final class Enqueuing {
     tables.ledger().idImitated |= given.looksMadeUp();
     task.priority = given.priority();
     task.lock = given.lock();
+    task.locks = given.locks();
     task.replyTo = given.replyTo();
     task.tag = given.tag();
     if (version().isAtLeast(LogVersion.V8)) {

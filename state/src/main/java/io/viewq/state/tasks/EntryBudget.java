@@ -95,6 +95,11 @@ final class EntryBudget {
         && workOfEntry < (long) ZONES_PER_ENTRY * limits.workPerZone();
   }
 
+  /** Returns what the entry has spent so far. */
+  long workDone() {
+    return workOfEntry;
+  }
+
   void spendOnTask() {
     spend(1);
   }

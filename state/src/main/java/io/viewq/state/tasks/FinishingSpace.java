@@ -136,6 +136,9 @@ public final class FinishingSpace {
   private static long bytesOf(Task task) {
     int nameBytes =
         task.key.length() + bytesOf(task.lock) + bytesOf(task.tag) + bytesOf(task.replyTo);
+    if (task.locks != null) {
+      nameBytes += task.locks.names.stream().skip(1).mapToInt(FinishingSpace::bytesOf).sum();
+    }
     int replyBytes = task.replyTo == null ? 0 : REPLY_BYTES + task.key.length();
     return FIXED_BYTES
         + (long) DiskRoom.COPIES_OF_NAMES * nameBytes

@@ -24,6 +24,7 @@ interface Grants {
     if (task.tag != null) {
       claim.setTag(task.tag.text());
     }
+    task.listedLocks().forEach(lock -> claim.addLocks(lock.text()));
     return task.lock == null ? claim : claim.setLock(task.lock.text());
   }
 }

@@ -20,6 +20,7 @@ public final class Instructions {
   public static final int HAS_TAG = 1 << 1;
   public static final int HAS_AFTER = 1 << 2;
   public static final int HAS_DIGEST = 1 << 3;
+  public static final int HAS_LOCKS = 1 << 4;
 
   private Instructions() {}
 }

@@ -18,6 +18,7 @@ sealed interface Job
         Resumption,
         BulkChanges.Rest,
         IndexRemoval,
+        CapacityPurge,
         IdleQueueSearch {
   // A job's stored form begins with one of these.
   int IDLE_QUEUE_SEARCH = 1;
@@ -27,6 +28,7 @@ sealed interface Job
   int CASCADE = 11;
   int TOKEN_RENEWAL = 20;
   int LEASE_RESTART = 21;
+  int CAPACITY_PURGE = 30;
 
   /**
    * Goes on for as long as {@link EntryBudget#takeStep} allows, which it does at least once. It may
@@ -43,6 +45,7 @@ sealed interface Job
       case IDLE_QUEUE_SEARCH -> new IdleQueueSearch(Rank.read(in));
       case TOKEN_RENEWAL -> TokenRenewal.read(in);
       case LEASE_RESTART -> new LeaseRestart(Rank.read(in));
+      case CAPACITY_PURGE -> new CapacityPurge(Rank.read(in));
       case CASCADE -> Cascade.read(in);
       case RESUMPTION -> Resumption.read(in);
       case BULK_OPERATION -> new BulkChanges.Rest(in.unsigned());

@@ -3,6 +3,7 @@ package io.viewq.state.tasks;
 import io.viewq.protocol.wire.TaskState;
 import io.viewq.rows.Key;
 import io.viewq.rows.Name;
+import java.util.List;
 
 /** The key of every kind of row on the board. The tags are part of the disk format. */
 final class Keys {
@@ -16,10 +17,12 @@ final class Keys {
   static final Key NOTICE_CENSUS = Key.tagged(0x0A).build();
   static final Key REOPENING_CENSUS = Key.tagged(0x0B).build();
   static final Key RANKING_CENSUS = Key.tagged(0x47).build();
+  static final Key BRANCH_CENSUS = Key.tagged(0x51).build();
   static final Key JOB_CENSUS = Key.tagged(0x60).build();
 
   static final Key ARCHIVE_HEAD = Key.tagged(0x0C).build();
   static final Key FINISHING_SPACE = Key.tagged(0x1F).build();
+  static final Key LAST_LOCK_TICKET = Key.tagged(0x5A).build();
   static final Key QUARANTINE = Key.tagged(0x74).build();
   static final Key BULK_OPERATIONS = Key.tagged(0x64).build();
 
@@ -157,6 +160,10 @@ final class Keys {
     return Key.of(QUEUE, zone, name);
   }
 
+  static boolean isOfQueue(Key key) {
+    return key.bytes()[0] == QUEUE;
+  }
+
   /** The index of a zone's queues, by number. */
   static Key queuesOf(Name zone) {
     return Key.tagged(QUEUES_OF_ZONE).text(zone).build();
@@ -230,7 +237,7 @@ final class Keys {
     return Key.tagged(0x73).number(number).build();
   }
 
-  static Key lockHolder(Name zone, Name lock) {
+  static Key lockRow(Name zone, Name lock) {
     return Key.of(0x40, zone, lock);
   }
 
@@ -292,6 +299,48 @@ final class Keys {
   /** The index of the blocked tasks that will need a lock, by ticket. It begins with level 2. */
   static Key blockedWith(Name zone, Name lock) {
     return Key.of(0x4C, zone, lock);
+  }
+
+  /** The index of the tasks that hold a lock, but for the one in its {@link LockRow}, by token. */
+  static Key laterHolders(Name zone, Name lock) {
+    return Key.of(0x52, zone, lock);
+  }
+
+  /** The index of a lock's ready and delayed tasks that need others too, ranked as in its lanes. */
+  static Key wanting(Name zone, Name lock) {
+    return Key.of(0x53, zone, lock);
+  }
+
+  /** The index of one of the {@link LockBranches}, in claim order. */
+  static Key branch(long queue, List<Name> path) {
+    Key.Builder key = Key.tagged(0x54).number(queue);
+    path.forEach(key::text);
+    return key.build();
+  }
+
+  /** The index of the branches that are parked at a lock, by ticket. */
+  static Key parkedBranches(Name zone, Name lock) {
+    return Key.of(0x55, zone, lock);
+  }
+
+  /** The row of a branch that is parked. */
+  static Key parkedMark(Key branch) {
+    return branch.withTag(0x56);
+  }
+
+  /** The index of the locks whose capacity is not the default, in {@link ZoneOrder}. */
+  static Key capacities() {
+    return Key.tagged(0x57).build();
+  }
+
+  /** The index of {@link LockAlarms}. */
+  static Key lockAlarms() {
+    return Key.tagged(0x58).build();
+  }
+
+  /** The index of a zone's {@link KeptLocks}, by their alarms. */
+  static Key keptIn(Name zone) {
+    return Key.tagged(0x59).text(zone).build();
   }
 
   /** A {@link Job}, under the number of its next turn. */

@@ -8,6 +8,7 @@ import io.viewq.rows.RowWriter;
 import io.viewq.rows.Rows;
 import io.viewq.rows.Table;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -56,8 +57,12 @@ final class LockUrgency {
     return fill(lanes, this::takeStep) && putBackUnpaused(zoneOf(lanes)) && setAsidePaused(lanes);
   }
 
-  /** Whether a ready task of an unpaused queue needs it, and has a lower priority than that. */
-  boolean isNeededBefore(Key lanes, long priority) {
+  /**
+   * Whether a ready task of an unpaused queue needs it, and has a lower priority than that.
+   *
+   * @param counts is asked about that task's rank in the lanes
+   */
+  boolean isNeededBefore(Key lanes, long priority, Predicate<Rank> counts) {
     // Tasks that were unblocked since `prepare` may have begun a ranking, and left it unfilled.
     // They are few, and so are the lanes then.
     boolean isRanked = hasWholeRanking(lanes);
@@ -68,7 +73,7 @@ final class LockUrgency {
       budget.spendOnTask();
       Rank rank = entry.rank();
       long queue = isRanked ? queueOf(entry) : rank.queue();
-      if (rank.value() < priority && !isPaused(lanes, queue)) {
+      if (rank.value() < priority && !isPaused(lanes, queue) && counts.test(rank.inQueue(queue))) {
         return true;
       } else if (rank.value() >= priority && isRanked) {
         break;

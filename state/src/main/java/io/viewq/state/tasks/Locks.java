@@ -4,12 +4,10 @@ import io.viewq.group.Invariant;
 import io.viewq.rows.Key;
 import io.viewq.rows.Name;
 import io.viewq.rows.RowCache;
-import io.viewq.rows.RowCodec;
-import io.viewq.rows.RowReader;
-import io.viewq.rows.RowWriter;
 import io.viewq.rows.Rows;
-import io.viewq.rows.Slot;
 import io.viewq.rows.Table;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -18,36 +16,33 @@ import org.jspecify.annotations.Nullable;
  * Who holds each lock, and which of its waiting tasks are offered to claims.
  *
  * <p>At most the front task of a {@link LockQueue} is offered, so a lane costs a claim the same
- * however long it is. While the lock is held the lane is <em>parked</em>, and offers nothing.
+ * however long it is. While the lock is <em>full</em>, with as many holders as its capacity, the
+ * lane is <em>parked</em>, and offers nothing. A task with several locks gets into a lane by way of
+ * {@link LockBranches}.
  *
  * <p>Parking every lane would make taking a lock as slow as the lock is spread over queues. Parking
- * only when a claim trips over a lane would leave one claim to park those of every held lock. So a
+ * only when a claim trips over a lane would leave one claim to park those of every full lock. So a
  * few lanes are parked at once, which is all that nearly any lock has, and the rest by the claims
  * that meet them.
  *
- * <p>Freeing a lock reopens the lanes that were parked, as far as the {@link EntryBudget} goes.
- * Timer messages reopen the rest, and until then each claim reopens those of its own queues.
+ * <p>Freeing a place reopens what was parked, as far as the {@link EntryBudget} goes. Timer
+ * messages reopen the rest, and until then each claim reopens the lanes of its own queues.
  */
 final class Locks {
-  private static final class Holder extends Slot {
-    final Name worker;
-    final Key task;
+  /** Stands for a token that cannot rank a lock among the {@link ReopeningLocks}. */
+  private static final long NO_TOKEN = 0;
 
-    /**
-     * Knowing that no lane is parked spares the store a look-up when the lock is freed. Replicas
-     * may differ in whether they know it, as the rows of release 0.1.0 do not say.
-     */
-    boolean mayHaveParked;
+  final LockTickets tickets;
+  final LockBranches branches;
+  final LockAlarms alarms;
 
-    Holder(Key key, Name worker, Key task, boolean mayHaveParked) {
-      super(key);
-      this.worker = worker;
-      this.task = task;
-      this.mayHaveParked = mayHaveParked;
-    }
-  }
+  /**
+   * Not stored: rises whenever a lock with a row is left to reopen, which no rehearsal of a claim
+   * can have allowed for.
+   */
+  long lateReopenings;
 
-  private final Rows<Holder> holders;
+  private final Rows<LockRow> rows;
 
   /** A lane with a notice shows the front that it had at this time, until it is next looked at. */
   private final Rows<Long> noticeTimes;
@@ -64,19 +59,23 @@ final class Locks {
   Locks(
       HeapRoom room,
       Indexes indexes,
+      LiveTasks live,
       Queues queues,
       Offers offers,
       Ledger ledger,
       EntryBudget budget) {
     RowCache cache = room.cache();
     this.room = room;
-    this.holders =
+    this.rows =
         cache
-            .countedRows(Table.ROWS, new HolderCodec(), Keys.HOLDER_CENSUS)
+            .countedRows(Table.ROWS, LockRow.CODEC, Keys.HOLDER_CENSUS)
             .carriedUnder(Keys.CARRIED_HOLDERS);
     this.noticeTimes = cache.countedRows(Table.ROWS, new NumberCodec(), Keys.NOTICE_CENSUS);
     this.reopening = new ReopeningLocks(cache, indexes);
     this.urgency = new LockUrgency(room, indexes, queues, budget);
+    this.tickets = new LockTickets(cache);
+    this.branches = new LockBranches(this, room, budget, indexes, live, queues, offers);
+    this.alarms = new LockAlarms(indexes, tickets);
     this.budget = budget;
     this.ledger = ledger;
     this.indexes = indexes;
@@ -91,8 +90,20 @@ final class Locks {
     return new Lock(zone, name);
   }
 
-  /** Returns the handle that a task with a lock keeps, whose keys remember the lock's rows. */
+  /** Takes the key of a lock's row. */
+  Lock at(Key row) {
+    Key.Reader fields = row.fields();
+    return new Lock(fields.name(), fields.name());
+  }
+
+  /**
+   * Returns the lock in whose lane a task waits, or its only one. The task keeps the handle, whose
+   * keys remember the lock's rows.
+   */
   Lock of(Task task) {
+    if (task.hasSeveralLocks()) {
+      return allOf(task).get(Invariant.present(task.locks).placeAt(0));
+    }
     Lock lock = task.lockHandle;
     if (lock == null) {
       lock = task.lockHandle = named(task.zone, Invariant.present(task.lock));
@@ -100,10 +111,42 @@ final class Locks {
     return lock;
   }
 
+  /** Returns all of a task's locks, in the order given. */
+  List<Lock> allOf(Task task) {
+    TaskLocks several = task.locks;
+    if (several == null || !task.hasSeveralLocks()) {
+      return task.lock == null ? List.of() : List.of(of(task));
+    } else if (several.handles == null) {
+      several.handles = several.names.stream().map(name -> named(task.zone, name)).toList();
+    }
+    return several.handles;
+  }
+
+  /**
+   * The same for a waiting task, beginning with those at which the most tasks are parked at once.
+   */
+  List<Lock> outermostFirst(Task task) {
+    TaskLocks several = task.locks;
+    return several == null
+        ? allOf(task)
+        : allOf(task).stream()
+            .sorted(Comparator.comparingInt(it -> several.depthOf(several.names.indexOf(it.name))))
+            .toList();
+  }
+
+  /** Frees the places of a task whose claim has ended. It {@linkplain HeapRoom#make makes room}. */
+  void free(Task task) {
+    if (task.hasSeveralLocks()) {
+      allOf(task).forEach(lock -> lock.free(task, NO_TOKEN));
+    } else {
+      of(task).free(task, task.ticket);
+    }
+  }
+
   /** Whether none of the locks {@linkplain Lock#hasRows has rows}. Many are cheaper at once. */
   boolean haveNoRows(List<Lock> all) {
     return indexes.areEmpty(all.stream().map(lock -> lock.lanes).toList())
-        && holders.lacksAll(all.stream().map(lock -> lock.holder).toList());
+        && rows.lacksAll(all.stream().map(lock -> lock.key).toList());
   }
 
   /** Must follow each change to a queue's settings. */
@@ -123,12 +166,20 @@ final class Locks {
     }
   }
 
-  /** Returns whether so few of the zone's locks are left to reopen that a claim can check each. */
+  /**
+   * Returns whether so few of the zone's locks are left to reopen that a claim can check each. It
+   * could not find its own branches among theirs, so none is left that may have any.
+   */
   boolean reopenAllButFew(Name zone) {
-    for (var some = firstReopening(zone);
-        some.size() > budget.lanesPerLock();
-        some = firstReopening(zone)) {
+    var some = firstReopening(zone);
+    for (; some.size() > budget.lanesPerLock(); some = firstReopening(zone)) {
       if (!named(zone, some.getFirst().lock()).goOnReopening()) {
+        return false;
+      }
+    }
+    for (int i = 0; i < some.size(); i++) {
+      Lock lock = named(zone, some.get(i).lock());
+      if (lock.wantingCount() > 0 && !lock.goOnReopening()) {
         return false;
       }
     }
@@ -166,49 +217,178 @@ final class Locks {
     /** Also stands for the lock in the index of runs. */
     final Key lanes;
 
-    private final Name zone;
+    final Name zone;
     final Name name;
-    private final Key holder;
+    private final Key key;
 
-    /** Is null until it is needed, which for most locks is never. */
+    // Each is null until it is needed, which for most locks is never.
     private @Nullable Key parkedLanes;
+    private @Nullable Key wanting;
 
     private Lock(Name zone, Name name) {
       this.zone = zone;
       this.name = name;
-      this.holder = Keys.lockHolder(zone, name);
+      this.key = Keys.lockRow(zone, name);
       this.lanes = Keys.lanes(zone, name);
     }
 
-    @Nullable Name holder() {
-      Holder held = holders.get(holder);
-      return held == null ? null : held.worker;
+    /** Whether it is free, has the default capacity, and is wanted by no task that needs others. */
+    boolean isBlank() {
+      return rows.get(key) == null;
     }
 
-    /** Returns the id of the task with which the lock is held. For reading only. */
-    @Nullable String heldTask() {
-      Holder held = holders.peek(holder);
-      return held == null ? null : held.task.secondText();
+    boolean isFull() {
+      LockRow row = rows.get(key);
+      return row != null && row.isFull();
     }
 
-    /** Whether a task holds it or is in one of its lanes. If none, some may be in {@link Runs}. */
+    boolean hasOnePlaceLeft() {
+      LockRow row = rows.get(key);
+      return row == null || row.hasOnePlaceLeft();
+    }
+
+    boolean isKept() {
+      LockRow row = rows.get(key);
+      return row != null && row.keptAlarm != null;
+    }
+
+    long wantingCount() {
+      LockRow row = rows.get(key);
+      return row == null ? 0 : row.wanting;
+    }
+
+    /** Like the next two, it leaves the cache as it is. */
+    int capacity() {
+      LockRow row = rows.peek(key);
+      return row == null ? LockRow.DEFAULT_CAPACITY : row.capacity;
+    }
+
+    int heldCount() {
+      LockRow row = rows.peek(key);
+      return row == null ? 0 : row.held;
+    }
+
+    /** Returns the keys of up to that many of the tasks that hold it, oldest claim first. */
+    List<Key> heldTasks(int most) {
+      LockRow row = rows.peek(key);
+      List<Key> tasks = new ArrayList<>();
+      if (row != null && row.task != null) {
+        tasks.add(row.task);
+      }
+      if (row != null && row.held > tasks.size()) {
+        indexes
+            .list(laterHolders(), Rank.LOWEST, most - tasks.size())
+            .forEach(entry -> tasks.add(entry.target()));
+      }
+      return tasks;
+    }
+
+    /** Whether it has a row, or a task in one of its lanes. If not, some may be in {@link Runs}. */
     boolean hasRows() {
-      return !indexes.isEmpty(lanes) || holders.peek(holder) != null;
+      return !indexes.isEmpty(lanes) || rows.peek(key) != null;
     }
 
     /** Spares the store the look-ups of a lock that the caller knows to have no rows. */
     void noteUnused() {
       indexes.noteEmpty(lanes);
-      holders.noteAbsent(holder);
+      rows.noteAbsent(key);
+    }
+
+    /** None of its tasks may be in a run. It {@linkplain HeapRoom#make makes room}. */
+    void setCapacity(int capacity) {
+      LockRow row = rowToChange();
+      if (row.capacityTicket != 0) {
+        indexes.remove(Keys.capacities(), ZoneOrder.rank(zone.text(), row.capacityTicket));
+      }
+      long ticket = ledger.nextTicket(); // RecentKeys tells changes apart by their tickets.
+      row.capacity = capacity;
+      row.capacityTicket = capacity == LockRow.DEFAULT_CAPACITY ? 0 : ticket;
+      if (row.capacityTicket != 0) {
+        indexes.add(Keys.capacities(), ZoneOrder.rank(zone.text(), ticket), key);
+      }
+      saveAndReopen(row, NO_TOKEN);
+    }
+
+    /** Lists a waiting task that needs other locks too. None of this one's may be in a run. */
+    void addWanting(TaskQueue queue, IndexEntry task) {
+      LockRow row = rowToChange();
+      if (row.wanting++ == 0) {
+        indexes.noteEmpty(wanting());
+      }
+      indexes.add(wanting(), task.rank().inQueue(queue.number), task.target());
+      save(row);
+    }
+
+    void removeWanting(TaskQueue queue, IndexEntry task) {
+      stopKeeping();
+      LockRow row = Linked.row(rows.get(key), key);
+      row.wanting--;
+      indexes.remove(wanting(), task.rank().inQueue(queue.number));
+      save(row);
+    }
+
+    /** Lets lanes and branches be parked although it has a place left. */
+    void keepUntil(long millis) {
+      LockRow row = rowToChange();
+      if (row.keptAlarm == null) {
+        row.keptAlarm = alarms.set(key, millis);
+        indexes.add(Keys.keptIn(zone), row.keptAlarm, key);
+        save(row);
+      }
+    }
+
+    /** Leaves the reopening to timers and claims, so that no row leaves the cache. */
+    void stopKeeping() {
+      LockRow row = rows.get(key);
+      if (row != null && row.keptAlarm != null) {
+        removeKeptAlarm(row);
+        if (!row.isFull()) {
+          row.mayHaveParked = false;
+          reopenLater(NO_TOKEN);
+        }
+        save(row);
+      }
+    }
+
+    private void removeKeptAlarm(LockRow row) {
+      if (row.keptAlarm != null) {
+        alarms.remove(row.keptAlarm);
+        indexes.remove(Keys.keptIn(zone), row.keptAlarm);
+        row.keptAlarm = null;
+      }
+    }
+
+    /** Follows the renewal of a holder's token. */
+    void noteNewToken(Task task, long formerTicket) {
+      if (!task.key.equals(Linked.row(rows.get(key), key).task)) {
+        indexes.remove(laterHolders(), Rank.ofTicket(formerTicket));
+        indexes.add(laterHolders(), Rank.ofTicket(task.ticket), task.key);
+      }
     }
 
     /**
-     * Takes the task's queue, and whether {@link #withdraw} has left its lane there without an
-     * offer. That lane is mostly parked at once, so its next task need never be offered.
+     * Takes a task that has its holder and its token, the task's queue, and whether {@link
+     * #withdraw} has left its lane there without an offer. That lane is mostly parked at once, so
+     * its next task need never be offered.
      */
-    void take(Name worker, Key task, TaskQueue home, boolean lacksOffer) {
-      Invariant.check(holder() == null, "a lock is taken twice");
-      holders.create(holder, new Holder(holder, worker, task, reopening.remove(zone, name)));
+    void take(Task task, TaskQueue home, boolean lacksOffer) {
+      LockRow row = rowToChange();
+      Invariant.check(!row.isFull(), "a lock is taken beyond its capacity");
+      if (row.held++ == 0) {
+        row.worker = task.holder;
+        row.task = task.key;
+      } else {
+        indexes.add(laterHolders(), Rank.ofTicket(task.ticket), task.key);
+      }
+      save(row);
+      if (row.isFull()) {
+        parkFirstLanes(home, lacksOffer);
+      } else if (lacksOffer) {
+        show(home);
+      }
+    }
+
+    private void parkFirstLanes(TaskQueue home, boolean lacksOffer) {
       int most = budget.earnLanesOfLock();
       boolean isOfferOwed = lacksOffer;
       IndexEntry front = indexes.first(lanes);
@@ -229,22 +409,67 @@ final class Locks {
       }
     }
 
-    /** Takes the token with which it was held. It {@linkplain HeapRoom#make makes room}. */
-    void free(long token) {
-      Holder held = Linked.row(holders.get(holder), holder);
-      holders.delete(holder);
-      if (!held.mayHaveParked) {
+    private void free(Task task, long token) {
+      LockRow row = Linked.row(rows.get(key), key);
+      row.held--;
+      if (task.key.equals(row.task)) {
+        row.task = null;
+        row.worker = null;
+      } else {
+        indexes.remove(laterHolders(), Rank.ofTicket(task.ticket));
+      }
+      saveAndReopen(row, token);
+    }
+
+    /** Follows a change that may have given it a further free place. */
+    private void saveAndReopen(LockRow row, long token) {
+      if (row.isFull()) {
+        save(row);
+        return;
+      }
+      boolean mayHaveParked = row.mayHaveParked;
+      row.mayHaveParked = false;
+      removeKeptAlarm(row);
+      save(row);
+      if (!mayHaveParked) {
         // Most locks serve one task, and would fill the cache with the absence of their rows.
-        holders.forgetAbsence(holder);
+        rows.forgetAbsence(key);
         indexes.forgetIfEmpty(lanes);
         return;
       }
-      if (indexes.isEmpty(parkedLanes())) {
+      if (indexes.isEmpty(parkedLanes())
+          && (row.wanting == 0 || indexes.first(parkedBranches()) == null)) {
         return; // It must earn no lanes, or the budget would depend on what this replica knew.
       }
       budget.earnLanesOfLock();
       if (!reopenParked()) {
-        reopening.add(zone, name, token);
+        reopenLater(token);
+      }
+    }
+
+    private void reopenLater(long token) {
+      lateReopenings += isBlank() ? 0 : 1;
+      if (!reopening.contains(zone, name)) {
+        reopening.add(zone, name, token == NO_TOKEN ? tickets.next() : token);
+      }
+    }
+
+    private LockRow rowToChange() {
+      LockRow row = rows.get(key);
+      return row != null ? row : new LockRow(key);
+    }
+
+    /** Follows {@link #rowToChange} or a look-up, so the cache knows whether the row exists. */
+    private void save(LockRow row) {
+      if (row.isBlank()) {
+        rows.delete(key);
+        return;
+      }
+      row.mayHaveParked |= row.isFull() && reopening.remove(zone, name);
+      if (isBlank()) {
+        rows.create(key, row);
+      } else {
+        rows.put(key, row);
       }
     }
 
@@ -264,24 +489,35 @@ final class Locks {
       return urgency.prepare(lanes);
     }
 
-    /** Whether a ready task of an unpaused queue needs it, and has a lower priority than that. */
+    /**
+     * Whether a ready task of an unpaused queue needs it and no other lock, and has a lower
+     * priority than that.
+     */
     boolean isNeededMoreUrgently(long priority) {
-      return urgency.isNeededBefore(lanes, priority);
+      return urgency.isNeededBefore(
+          lanes, priority, task -> wantingCount() == 0 || !indexes.contains(wanting(), task));
     }
 
     @Nullable IndexEntry mostUrgent() {
       return urgency.mostUrgent(lanes);
     }
 
-    /** Parks a lane of a held lock, or else renews the offer of one whose notice has come due. */
+    /** Parks a lane of a full lock, or else renews the offer of one whose notice has come due. */
     void tidy(TaskQueue queue) {
       budget.spendLane();
       hide(queue, Linked.row(shown(queue), lanes));
       parkOrShow(queue);
     }
 
+    /** Parks a lane that has an offer. The lock must be full or {@linkplain KeptLocks kept}. */
+    void park(TaskQueue queue) {
+      budget.spendLane();
+      hide(queue, Linked.row(shown(queue), lanes));
+      markParked(queue);
+    }
+
     private void parkOrShow(TaskQueue queue) {
-      if (holder() != null) {
+      if (isFull()) {
         markParked(queue);
       } else {
         show(queue);
@@ -292,17 +528,36 @@ final class Locks {
       LockQueue.Front shown = shown(queue);
       lane(queue).add(task);
       urgency.noteAdded(lanes, queue, task.rank(), /* isNewLane= */ shown == null);
-      if (shown == null && holder() != null && hasFewParkedLanes()) {
+      if (shown == null && isFull() && hasFewParkedLanes()) {
         markParked(queue);
       }
       if (isParked(queue)) {
         offers.block(queue, task);
+        reopenIfOvertaken(queue, task);
       } else if (shown == null) {
         offers.offer(queue, task.rank(), task.target());
       } else {
         offers.block(queue, task);
         replace(queue, shown);
         offers.announce(queue); // Claims may be waiting, if those ahead of it are being recalled.
+      }
+    }
+
+    /**
+     * A lock that is only kept may let a task pass that is more urgent than those it has stopped.
+     */
+    private void reopenIfOvertaken(TaskQueue queue, IndexEntry task) {
+      if (isKept()
+          && !isFull()
+          && task.isAt(Linked.row(lane(queue).front(ledger.delaysEndedMillis), lanes).task())) {
+        indexes.remove(parkedLanes(), Rank.ofTicket(queue.number));
+        show(queue);
+      }
+    }
+
+    void removeWaiting(TaskQueue queue, IndexEntry task) {
+      if (withdraw(queue, task)) {
+        show(queue);
       }
     }
 
@@ -351,7 +606,15 @@ final class Locks {
         room.make();
         reopen(queues.get(lane.target()));
       }
-      return lane == null;
+      if (lane != null || wantingCount() == 0) {
+        return lane == null;
+      }
+      IndexEntry branch = indexes.first(parkedBranches());
+      for (; branch != null && budget.hasLane(); branch = indexes.first(parkedBranches())) {
+        room.make();
+        branches.reopen(this, branch.target());
+      }
+      return branch == null;
     }
 
     private void reopenForClaim(TaskQueue queue) {
@@ -421,6 +684,21 @@ final class Locks {
       return parkedLanes;
     }
 
+    Key wanting() {
+      if (wanting == null) {
+        wanting = Keys.wanting(zone, name);
+      }
+      return wanting;
+    }
+
+    Key parkedBranches() {
+      return Keys.parkedBranches(zone, name);
+    }
+
+    private Key laterHolders() {
+      return Keys.laterHolders(zone, name);
+    }
+
     private LockQueue lane(TaskQueue queue) {
       return new LockQueue(indexes, lanes, queue);
     }
@@ -430,8 +708,8 @@ final class Locks {
     }
 
     private boolean isParked(TaskQueue queue) {
-      Holder held = holders.get(holder);
-      return (held != null ? held.mayHaveParked : reopening.contains(zone, name))
+      LockRow row = rows.get(key);
+      return ((row != null && row.mayHaveParked) || reopening.contains(zone, name))
           && isMarkedParked(queue);
     }
 
@@ -445,31 +723,16 @@ final class Locks {
     }
 
     private void markParked(TaskQueue queue) {
-      Holder held = Linked.row(holders.get(holder), holder);
-      if (!held.mayHaveParked) {
-        held.mayHaveParked = true;
-        holders.changed(held);
-      }
+      noteParked();
       indexes.add(parkedLanes(), Rank.ofTicket(queue.number), queue.key);
     }
-  }
 
-  private static final class HolderCodec implements RowCodec<Holder> {
-    @Override
-    public void write(Holder holder, RowWriter out) {
-      holder.task.copySecondText(out.name(holder.worker)).flag(holder.mayHaveParked);
-    }
-
-    @Override
-    public Holder read(Key key, RowReader in) {
-      // Release 0.1.0 wrote no flag.
-      return new Holder(
-          key, in.name(), Key.of(Keys.TASK, key.fields().name(), in), !in.hasMore() || in.flag());
-    }
-
-    @Override
-    public int heapBytes(Holder holder) {
-      return 128 + holder.worker.length() + holder.task.length();
+    void noteParked() {
+      LockRow row = Linked.row(rows.get(key), key);
+      if (!row.mayHaveParked) {
+        row.mayHaveParked = true;
+        rows.changed(row);
+      }
     }
   }
 }

@@ -3,6 +3,7 @@ package io.viewq.state.tasks;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
+import io.viewq.protocol.Limits;
 import io.viewq.rows.Key;
 import io.viewq.rows.Name;
 import io.viewq.rows.RowReader;
@@ -20,7 +21,8 @@ final class LoggedTask {
       Instructions.IS_LOCK_UNUSED
           | Instructions.HAS_TAG
           | Instructions.HAS_AFTER
-          | Instructions.HAS_DIGEST;
+          | Instructions.HAS_DIGEST
+          | Instructions.HAS_LOCKS;
 
   private final RowReader in;
   private int count;
@@ -40,6 +42,7 @@ final class LoggedTask {
   private int replyToAt;
   private int tagAt;
   private int afterAt;
+  private int locksAt;
 
   LoggedTask(RowReader in) {
     this.in = in;
@@ -75,6 +78,12 @@ final class LoggedTask {
     }
     afterAt = in.offset();
     for (int left = hasAfter() ? in.upTo(in.remaining()) : 0; left > 0; left--) {
+      in.passText();
+    }
+    locksAt = in.offset();
+    for (int left = has(Instructions.HAS_LOCKS) ? in.upTo(Limits.LOCKS_PER_TASK - 1) : 0;
+        left > 0;
+        left--) {
       in.passText();
     }
     digest = has(Instructions.HAS_DIGEST) ? in.fixedInt() : RepeatCheck.NO_DIGEST;
@@ -120,6 +129,23 @@ final class LoggedTask {
 
   @Nullable Name lock() {
     return in.seek(lockAt).optionalName();
+  }
+
+  /** Returns null unless it was given a list of locks. That begins with its {@link #lock}. */
+  @Nullable TaskLocks locks() {
+    if (!has(Instructions.HAS_LOCKS)) {
+      return null;
+    }
+    Name first = lock();
+    return new TaskLocks(TaskLocks.readRest(first, in.seek(locksAt)));
+  }
+
+  /** Whether it has just those locks, in any order. */
+  boolean hasLocks(List<Name> names) {
+    TaskLocks listed = locks();
+    Name only = lock();
+    List<Name> own = listed != null ? listed.names : only != null ? List.of(only) : List.of();
+    return own.size() == names.size() && own.containsAll(names);
   }
 
   /** Whether the sender's {@link UnusedIdsHint} says so. */

@@ -57,8 +57,7 @@ final class NameSearch {
     this.limit = limit;
     tables.room().settleClaims();
     name.spellings().forEach(id -> lookUps.add(zone -> withId(zone, id)));
-    lookUps.add(
-        zone -> withId(zone, tables.locks().named(Name.of(zone), Name.of(typed)).heldTask()));
+    lookUps.add(zone -> firstHolding(zone, typed));
     lookUps.add(zone -> firstHeldBy(zone, typed));
     name.spellings().forEach(lock -> lookUps.add(zone -> waitingFor(zone, lock)));
   }
@@ -111,7 +110,7 @@ final class NameSearch {
       stepsLeft--;
       Task task = tables.live().peek(entry);
       if (name.matches(task.id())
-          || name.matches(Name.textOf(task.lock))
+          || task.allLocks().stream().anyMatch(lock -> name.matches(lock.text()))
           || name.matchesWorker(Name.textOf(task.holder))) {
         add(task.zone.text(), describe(task));
       }
@@ -151,21 +150,26 @@ final class NameSearch {
     return Linked.row(tables.indexes().first(queues), queues).target().equals(queue.key);
   }
 
-  private List<TaskInfo> withId(String zone, @Nullable String id) {
-    if (id == null) {
-      return List.of();
-    }
+  private List<TaskInfo> withId(String zone, String id) {
     Key key = Keys.task(zone, id);
     Task task = tables.peek(key);
     TaskInfo info = task == null ? tables.finished().find(key, nowMillis) : describe(task);
     return info == null ? List.of() : List.of(info);
   }
 
+  private List<TaskInfo> firstHolding(String zone, String lock) {
+    List<Key> tasks = tables.locks().named(Name.of(zone), Name.of(lock)).heldTasks(1);
+    return tasks.isEmpty() ? List.of() : withId(zone, tasks.getFirst().secondText());
+  }
+
   private List<TaskInfo> firstHeldBy(String zone, String worker) {
     return firstIn(Keys.heldBy(Name.of(zone), Name.of(worker)), 1);
   }
 
-  /** A lock's waiting tasks are either all in its lanes or all in one run. Blocked ones follow. */
+  /**
+   * A lock's waiting tasks are either all in its lanes or all in one run, but for some of those
+   * that need others too. These follow, and then the blocked ones.
+   */
   private List<TaskInfo> waitingFor(String zone, String lock) {
     int most = Math.min(MOST_WAITING, limit);
     List<TaskInfo> inLanes = firstIn(Keys.lanes(Name.of(zone), Name.of(lock)), most);
@@ -177,6 +181,10 @@ final class NameSearch {
                     .map(this::describe)
                     .toList()
                 : inLanes);
+    firstIn(Keys.wanting(Name.of(zone), Name.of(lock)), most).stream()
+        .filter(task -> !inLanes.contains(task))
+        .limit(most - found.size())
+        .forEach(found::add);
     found.addAll(firstIn(Keys.blockedWith(Name.of(zone), Name.of(lock)), most - found.size()));
     return found;
   }

@@ -133,9 +133,14 @@ final class Offers {
 
   /**
    * Counts the offers that are ready. Beyond {@link #MOST_COUNTED}, it may count too few, and a
-   * lock in a run may count for each of its tasks.
+   * lock in a run may count for each of its tasks. A queue that {@linkplain TaskQueue#awaitsClaim
+   * awaits a claim} counts at least one.
    */
   long claimable(TaskQueue queue) {
+    return Math.max(countReady(queue), queue.awaitsClaim() ? 1 : 0);
+  }
+
+  private long countReady(TaskQueue queue) {
     if (!isOpen(queue)) {
       return 0;
     }
@@ -150,7 +155,7 @@ final class Offers {
 
   /** Tells the listener if the queue may have anything for a claim. */
   void announce(TaskQueue queue) {
-    if (isOpen(queue)) {
+    if (isOpen(queue) || queue.awaitsClaim()) {
       listener.mayHaveWork(queue.zone.text(), queue.name.text());
     }
   }

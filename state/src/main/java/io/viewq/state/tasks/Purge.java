@@ -37,6 +37,7 @@ record Purge(Rank from, boolean hasFound, long dueMillis) {
 
   static void begin(Tables tables) {
     tables.ledger().purge = new Purge(Rank.LOWEST, /* hasFound= */ false, 0);
+    CapacityPurge.begin(tables);
   }
 
   /** Takes a turn that is due, and returns what is left to do, if anything is. */

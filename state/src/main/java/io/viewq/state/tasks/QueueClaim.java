@@ -9,6 +9,10 @@ import java.util.List;
  * @param queues their keys, whether or not they exist
  */
 record QueueClaim(List<Key> queues, int max, long leaseMillis, boolean isByPriority) {
+  QueueClaim ofAtMost(int tasks) {
+    return new QueueClaim(queues, tasks, leaseMillis, isByPriority);
+  }
+
   QueueClaim from(List<Key> others) {
     return new QueueClaim(others, max, leaseMillis, isByPriority);
   }

@@ -18,8 +18,11 @@ import org.jspecify.annotations.Nullable;
  * Keeps a claim from the tasks that a running recall has yet to reach. They are still on offer, so
  * the claim is rehearsed, and those that it would take are cancelled, until a rehearsal finds none.
  * A claim with many in its way is deferred, and leaves them to the recall's own job.
+ *
+ * @param freed the locks that the claim's own completion has already freed
  */
-record RecalledOffers(Tables tables, Lifecycle lifecycle, Name zone, long nowMillis) {
+record RecalledOffers(
+    Tables tables, Lifecycle lifecycle, Name zone, Set<Name> freed, long nowMillis) {
   /** Any number of claims may be deferred at once, so each try must cost little. */
   private static final int STEPS_PER_TASK = 8;
 
@@ -42,7 +45,9 @@ record RecalledOffers(Tables tables, Lifecycle lifecycle, Name zone, long nowMil
    * @param completing the keys of the held tasks that are completed just before the claim
    */
   @Nullable Cleared clearWayFor(QueueClaim claim, List<Key> completing) {
-    if (!tables.bulk().hasRecallIn(zone.text())) {
+    if (!tables.locks().reopenAllButFew(zone)) {
+      return null;
+    } else if (!tables.bulk().hasRecallIn(zone.text())) {
       return new Cleared(claim, Map.of());
     }
     tables.budget().allowSteps(STEPS_PER_TASK * (claim.max() + completing.size()));
@@ -64,9 +69,10 @@ record RecalledOffers(Tables tables, Lifecycle lifecycle, Name zone, long nowMil
       if (task.replyTo != null) {
         refilled.merge(queueNamed(task.replyTo), REPLY_PRIORITY, Math::max);
       }
-      Name lock = task.lock;
-      if (lock != null && !clearLock(lock, claim)) {
-        return null;
+      for (Name lock : task.allLocks()) {
+        if (!clearLock(lock, claim)) {
+          return null;
+        }
       }
     }
     if (dependants.size() <= MOST_DEPENDANTS) {
@@ -110,10 +116,11 @@ record RecalledOffers(Tables tables, Lifecycle lifecycle, Name zone, long nowMil
                   .filter(queue -> refilled.containsKey(queue) || hasReadyTask(queue))
                   .toList());
       Map<Key, Rank> ends = Map.of();
-      List<IndexEntry> offers = new ClaimSearch(tables, ends).find(claim);
+      List<IndexEntry> offers = new ClaimSearch(tables, ends, freed, nowMillis).find(claim);
       if (offers == null || offers.stream().anyMatch(this::isRecalled)) {
         ends = endsOf(claim, refilled);
-        offers = ends.isEmpty() ? offers : new ClaimSearch(tables, ends).find(claim);
+        offers =
+            ends.isEmpty() ? offers : new ClaimSearch(tables, ends, freed, nowMillis).find(claim);
       }
       if (offers == null) {
         return null;

@@ -5,6 +5,7 @@ import io.viewq.protocol.wire.Failure;
 import io.viewq.protocol.wire.FailureCause;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.TaskState;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,8 +30,8 @@ final class Refusal extends Exception {
     return new Refusal(ErrorCode.STALE_TOKEN, Failure.newBuilder());
   }
 
-  static Refusal unavailable(TaskState state, @Nullable String holder) {
-    Failure.Builder details = Failure.newBuilder().setState(state);
+  static Refusal unavailable(TaskState state, @Nullable String holder, List<String> fullLocks) {
+    Failure.Builder details = Failure.newBuilder().setState(state).addAllLocks(fullLocks);
     if (holder != null) {
       details.setHolder(holder);
     }

@@ -4,6 +4,7 @@ import io.viewq.group.Invariant;
 import io.viewq.protocol.wire.Failure;
 import io.viewq.protocol.wire.FailureCause;
 import io.viewq.protocol.wire.Reply;
+import io.viewq.protocol.wire.TaskState;
 
 /**
  * Puts the board's refusals into words as they are sent. Results are stored and hashed without
@@ -45,6 +46,11 @@ public final class RefusalTexts {
   private static String adviceOn(Failure failure) {
     if (failure.getCause() == FailureCause.QUARANTINED) {
       return "It cannot be claimed until 'viewq resume', since its zone was recovered or restored.";
+    } else if (failure.getState() == TaskState.READY && failure.getLocksCount() > 0) {
+      return "It cannot be claimed while its %s held or closed, and there is no claim to release."
+          .formatted(
+              (failure.getLocksCount() == 1 ? "lock '%s' is" : "locks '%s' are")
+                  .formatted(String.join("', '", failure.getLocksList())));
     }
     return switch (failure.getState()) {
       case READY ->

@@ -67,7 +67,7 @@ public record RepeatCheck(Tables tables, long nowMillis) {
   boolean differs(Task stored, String queue, LoggedTask given) {
     tables.budget().spendOnBytes(LOOK_UP_BYTES);
     return !(queue.equals(stored.queue.text()) || queue.equals(stored.firstQueue))
-        || !Objects.equals(stored.lock, given.lock())
+        || !given.hasLocks(stored.allLocks())
         || !Objects.equals(stored.tag, given.tag())
         || hasOtherContents(stored, given)
         || leavesOutAwaited(stored, given.after())

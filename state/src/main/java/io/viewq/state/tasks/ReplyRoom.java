@@ -19,6 +19,10 @@ final class ReplyRoom {
     bytesLeft -= payload.size();
   }
 
+  int tasksLeft() {
+    return tasksLeft;
+  }
+
   boolean isFull() {
     return tasksLeft <= 0 || bytesLeft <= 0;
   }

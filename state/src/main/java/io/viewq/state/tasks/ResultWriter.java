@@ -138,7 +138,8 @@ public final class ResultWriter implements Grants {
         .optionalName(task.lock);
     int bits =
         (task.enqueuedAtMillis != 0 ? StoredResult.HAS_ENQUEUED_AT : 0)
-            | (task.tag != null ? StoredResult.HAS_TAG : 0);
+            | (task.tag != null ? StoredResult.HAS_TAG : 0)
+            | (task.locks != null ? StoredResult.HAS_LOCKS : 0);
     needsExtendedForm |= bits != 0;
     if (!needsExtendedForm) {
       bitsAt = grants < bitsAt.length ? bitsAt : Arrays.copyOf(bitsAt, 2 * grants);
@@ -150,6 +151,10 @@ public final class ResultWriter implements Grants {
     }
     if (task.tag != null) {
       out.name(task.tag);
+    }
+    if (task.locks != null) {
+      out.unsigned(task.locks.names.size());
+      task.locks.names.forEach(out::name);
     }
     grants++;
     isEmptyClaim = false;

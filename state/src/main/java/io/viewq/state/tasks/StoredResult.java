@@ -37,6 +37,7 @@ public final class StoredResult {
   // An extended grant ends with a bit for each further field that it has, and those fields.
   static final int HAS_ENQUEUED_AT = 1;
   static final int HAS_TAG = 1 << 1;
+  static final int HAS_LOCKS = 1 << 2;
 
   private final byte[] stored;
   private final RowReader in;
@@ -157,12 +158,15 @@ public final class StoredResult {
         .numberUnlessZero(ClaimedTask.TOKEN_FIELD_NUMBER, in.unsigned())
         .numberUnlessZero(ClaimedTask.LEASE_MS_FIELD_NUMBER, in.unsigned());
     copy(ClaimedTask.LOCK_FIELD_NUMBER);
-    int bits = isExtended ? in.upTo(HAS_ENQUEUED_AT | HAS_TAG) : 0;
+    int bits = isExtended ? in.upTo(HAS_ENQUEUED_AT | HAS_TAG | HAS_LOCKS) : 0;
     if ((bits & HAS_ENQUEUED_AT) != 0) {
       out.number(ClaimedTask.ENQUEUED_AT_MS_FIELD_NUMBER, in.unsigned());
     }
     if ((bits & HAS_TAG) != 0) {
       copy(ClaimedTask.TAG_FIELD_NUMBER);
+    }
+    for (int left = (bits & HAS_LOCKS) == 0 ? 0 : in.unsignedInt(); left > 0; left--) {
+      copy(ClaimedTask.LOCKS_FIELD_NUMBER);
     }
   }
 

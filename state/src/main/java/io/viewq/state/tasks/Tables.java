@@ -66,7 +66,7 @@ record Tables(
         leases,
         offers,
         held,
-        new Locks(room, indexes, queues, offers, ledger, budget),
+        new Locks(room, indexes, live, queues, offers, ledger, budget),
         new Jobs(cache, indexes),
         new Tags(cache, indexes, ledger),
         new BulkOperations(cache.store(), indexes),

@@ -8,6 +8,7 @@ import io.viewq.rows.Name;
 import io.viewq.rows.RowCodec;
 import io.viewq.rows.Slot;
 import io.viewq.state.events.EventSubject;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** An unfinished task's row. Once the task is on the board, only {@link Lifecycle} changes it. */
@@ -47,7 +48,12 @@ final class Task extends Slot implements EventSubject {
   /** When a waiting task became or will become ready, or a held one overdue; otherwise 0. */
   long dueMillis;
 
+  /** Its only lock, or the first of its {@link #locks}. */
   @Nullable Name lock;
+
+  /** Null unless it was given a list of locks. */
+  @Nullable TaskLocks locks;
+
   @Nullable String replyTo;
   @Nullable Name holder;
   @Nullable String reason;
@@ -157,6 +163,19 @@ final class Task extends Slot implements EventSubject {
   }
 
   @Override
+  public List<Name> listedLocks() {
+    return locks == null ? List.of() : locks.names;
+  }
+
+  List<Name> allLocks() {
+    return locks == null && lock != null ? List.of(lock) : listedLocks();
+  }
+
+  boolean hasSeveralLocks() {
+    return locks != null && locks.names.size() > 1;
+  }
+
+  @Override
   public @Nullable Name tag() {
     return tag;
   }
@@ -253,6 +272,7 @@ final class Task extends Slot implements EventSubject {
             .setCancelRequested(cancelRequested);
     if (lock != null) {
       info.setLock(lock.text());
+      listedLocks().forEach(name -> info.addLocks(name.text()));
     }
     if (tag != null) {
       info.setTag(tag.text());

@@ -276,13 +276,18 @@ public final class TaskBoard {
         : offers;
   }
 
-  /** Returns at least all zones with that prefix that have queues or events, some of them twice. */
+  /**
+   * Returns at least all zones with that prefix that have queues, capacities or events, some of
+   * them twice.
+   */
   public Stream<String> zonesWithState(String prefix) {
-    return Stream.concat(tables.queues().zones(prefix), formerZones(prefix));
+    return Stream.concat(
+        tables.queues().zones(prefix),
+        Stream.concat(zonesIn(Keys.capacities(), prefix), zonesIn(Keys.formerZones(), prefix)));
   }
 
-  private Stream<String> formerZones(String prefix) {
-    Key index = Keys.formerZones();
+  /** Takes an index in {@link ZoneOrder}. */
+  private Stream<String> zonesIn(Key index, String prefix) {
     Rank last = ZoneOrder.lastWith(prefix);
     return Stream.<@Nullable IndexEntry>iterate(
             tables.indexes().ceiling(index, ZoneOrder.firstWith(prefix)),

@@ -44,7 +44,8 @@ final class TaskCodec implements RowCodec<Task> {
   private static final int HAS_WAITS = 1 << 21;
   private static final int HAS_FIRST_QUEUE = 1 << 22;
   private static final int HAS_STEPS_ALARM = 1 << 23;
-  private static final int ALL_BITS = (1 << 24) - 1;
+  private static final int HAS_LOCKS = 1 << 24;
+  private static final int ALL_BITS = (1 << 25) - 1;
 
   /** A lock's name, its handle and the two keys in that, without their texts. */
   private static final int LOCK_BYTES = 192;
@@ -111,7 +112,8 @@ final class TaskCodec implements RowCodec<Task> {
             | (task.digest != RepeatCheck.NO_DIGEST ? HAS_DIGEST : 0)
             | (task.waits != null ? HAS_WAITS : 0)
             | (task.firstQueue != null ? HAS_FIRST_QUEUE : 0)
-            | (task.stepsAlarm != null ? HAS_STEPS_ALARM : 0));
+            | (task.stepsAlarm != null ? HAS_STEPS_ALARM : 0)
+            | (task.locks != null ? HAS_LOCKS : 0));
     if (task.inlinePayload != null) {
       out.bytes(task.inlinePayload);
     }
@@ -149,6 +151,9 @@ final class TaskCodec implements RowCodec<Task> {
     if (task.stepsAlarm != null) {
       out.unsigned(task.stepsAlarm.value()).unsigned(task.stepsAlarm.ticket());
     }
+    if (task.locks != null) {
+      task.locks.write(out);
+    }
   }
 
   static void readDetails(Task task, RowReader in) {
@@ -181,6 +186,7 @@ final class TaskCodec implements RowCodec<Task> {
     task.waits = (bits & HAS_WAITS) == 0 ? null : EnqueuedWaits.read(in);
     task.firstQueue = (bits & HAS_FIRST_QUEUE) == 0 ? null : in.text();
     task.stepsAlarm = (bits & HAS_STEPS_ALARM) == 0 ? null : Rank.of(in.unsigned(), in.unsigned());
+    task.locks = (bits & HAS_LOCKS) == 0 ? null : TaskLocks.read(task.lock, in);
   }
 
   /** Leaves out the payload or result. */
@@ -202,7 +208,8 @@ final class TaskCodec implements RowCodec<Task> {
   @Override
   public int heapBytes(Task task) {
     int options =
-        (task.lock == null ? 0 : LOCK_BYTES + 2 * task.zone.length() + 3 * task.lock.length())
+        (task.lock == null ? 0 : heapBytesOfLock(task, task.lock))
+            + (task.locks == null ? 0 : heapBytes(task, task.locks))
             + heapBytes(task.replyTo)
             + heapBytes(task.reason)
             + (task.tag == null ? 0 : 48 + task.tag.length())
@@ -216,6 +223,14 @@ final class TaskCodec implements RowCodec<Task> {
         2 * (task.zone.length() + task.queue.length())
             + (task.holder == null ? 0 : task.holder.length());
     return 280 + names + options + payload;
+  }
+
+  private static int heapBytesOfLock(Task task, Name lock) {
+    return LOCK_BYTES + 2 * task.zone.length() + 3 * lock.length();
+  }
+
+  private static int heapBytes(Task task, TaskLocks locks) {
+    return 96 + locks.names.stream().mapToInt(lock -> heapBytesOfLock(task, lock)).sum();
   }
 
   private static int heapBytes(@Nullable String text) {

@@ -49,6 +49,8 @@ final class TaskIndexing {
   boolean tryRunForNew(Task task, long lockUnusedAtTicket, boolean isInBulk) {
     if (task.lock == null) {
       return offerInRun(task, isInBulk);
+    } else if (task.hasSeveralLocks()) {
+      return false;
     }
     Key lanes = tables.locks().of(task).lanes;
     boolean isSurelyUnused = tables.recentKeys().isNoneSince(lockUnusedAtTicket, lanes);
@@ -78,7 +80,9 @@ final class TaskIndexing {
    */
   void fileReturned(Task task, boolean wasHeld, boolean mayJoinRun, long nowMillis) {
     boolean sharesLock = false;
-    if (task.lock != null && wasHeld) {
+    if (task.hasSeveralLocks()) {
+      sharesLock = true;
+    } else if (task.lock != null && wasHeld) {
       sharesLock = tables.locks().of(task).hasRows();
     } else if (task.lock != null) {
       tables.recentKeys().note(tables.locks().of(task).lanes);
@@ -95,6 +99,14 @@ final class TaskIndexing {
   private boolean giveRowsToLock(Task task, long sinceTicket) {
     Locks.Lock lock = tables.locks().of(task);
     return lock.hasRows() || tables.runs().takeOutLock(task.zone, lock.name, sinceTicket);
+  }
+
+  /** Readies a lock for a row that stays while it is free, and keeps its tasks out of runs. */
+  static void keepOutOfRuns(Tables tables, Locks.Lock lock) {
+    tables.recentKeys().note(lock.lanes);
+    if (lock.isBlank()) {
+      var _ = tables.runs().takeOutLock(lock.zone, lock.name, /* sinceTicket= */ 0);
+    }
   }
 
   /** Undoes {@link #file}. */
@@ -122,7 +134,7 @@ final class TaskIndexing {
     addWaiting(queue, task);
   }
 
-  /** Unfiles a waiting task, and gives it and its lock to the worker, with a new token. */
+  /** Unfiles a waiting task, and gives it and its locks to the worker, with a new token. */
   void hold(Task task, Name worker) {
     TaskQueue queue = tables.queues().of(task);
     leave(queue, task);
@@ -132,13 +144,15 @@ final class TaskIndexing {
     boolean lacksOffer = withdraw(queue, task);
     task.holder = worker;
     task.ticket = tables.ledger().nextTicket();
-    if (task.lock != null) {
-      tables.locks().of(task).take(worker, task.key, queue, lacksOffer);
+    if (task.hasSeveralLocks()) {
+      tables.locks().allOf(task).forEach(lock -> lock.take(task, queue, /* lacksOffer= */ false));
+    } else if (task.lock != null) {
+      tables.locks().of(task).take(task, queue, lacksOffer);
     }
   }
 
   /**
-   * Takes an unfiled task and its lock from their holder, if any. Any other row may leave the
+   * Takes an unfiled task and its locks from their holder, if any. Any other row may leave the
    * cache.
    */
   void letGo(Task task) {
@@ -150,7 +164,7 @@ final class TaskIndexing {
     task.resumed = 0;
     task.isCrashLooping = false;
     if (task.lock != null) {
-      tables.locks().of(task).free(task.ticket);
+      tables.locks().free(task);
       tables.live().reinstate(task);
     }
   }
@@ -198,22 +212,28 @@ final class TaskIndexing {
 
   private void addBlocked(TaskQueue queue, Task task) {
     tables.indexes().add(queue.indexOf(task.state), byTicket(task), task.key);
-    if (task.lock != null) {
-      tables.indexes().add(Keys.blockedWith(task.zone, task.lock), byTicket(task), task.key);
+    for (Name lock : task.allLocks()) {
+      tables.indexes().add(Keys.blockedWith(task.zone, lock), byTicket(task), task.key);
     }
   }
 
   private void removeBlocked(TaskQueue queue, Task task) {
     tables.indexes().remove(queue.indexOf(task.state), byTicket(task));
-    Key withLock = task.lock == null ? null : Keys.blockedWith(task.zone, task.lock);
-    if (withLock != null && tables.indexes().contains(withLock, byTicket(task))) {
-      tables.indexes().remove(withLock, byTicket(task));
+    for (Name lock : task.allLocks()) {
+      Key withLock = Keys.blockedWith(task.zone, lock);
+      if (tables.indexes().contains(withLock, byTicket(task))) {
+        tables.indexes().remove(withLock, byTicket(task));
+      }
     }
   }
 
   private void addWaiting(TaskQueue queue, Task task) {
     if (task.lock == null) {
       tables.offers().offer(queue, task.claimRank(), task.key);
+    } else if (task.hasSeveralLocks()) {
+      tables.locks().allOf(task).forEach(lock -> keepOutOfRuns(tables, lock));
+      tables.locks().branches.add(queue, task);
+      KeptLocks.count(tables, queue, 1);
     } else {
       tables.locks().of(task).addWaiting(queue, task.offer());
     }
@@ -235,6 +255,9 @@ final class TaskIndexing {
       }
     } else if (task.lock == null) {
       tables.offers().withdraw(queue, task.claimRank());
+    } else if (task.hasSeveralLocks()) {
+      tables.locks().branches.remove(queue, task);
+      KeptLocks.count(tables, queue, -1);
     } else {
       return tables.locks().of(task).withdraw(queue, task.offer());
     }

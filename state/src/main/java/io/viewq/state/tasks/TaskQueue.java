@@ -26,6 +26,8 @@ final class TaskQueue extends Slot {
           .setMaxBackoffMs(3_600_000)
           .build();
 
+  static final long NEVER_ATTENDED = -1;
+
   final Name zone;
   final Name name;
 
@@ -61,6 +63,14 @@ final class TaskQueue extends Slot {
   /** How many unfinished tasks have it as their {@link Task#firstQueue}. */
   long movedAway;
 
+  /** How many of its ready and delayed tasks have several locks. */
+  long withSeveralLocks;
+
+  /** When a claim last reached it while it had such a task: see {@link KeptLocks}. */
+  long attendedAtMillis = NEVER_ATTENDED;
+
+  @Nullable Rank attendanceAlarm;
+
   /** Not stored: the first of its runs, if {@link RunRows} knows it. */
   @Nullable IndexEntry firstRun;
 
@@ -94,6 +104,11 @@ final class TaskQueue extends Slot {
   /** Returns the key of the index of its tasks whose rows are delayed, claimed, dead or blocked. */
   Key indexOf(TaskState state) {
     return state == TaskState.CLAIMED ? claimedIndex : Keys.inState(number, state);
+  }
+
+  /** Whether a claim that is waiting for it should show itself, though it may find no task. */
+  boolean awaitsClaim() {
+    return withSeveralLocks > 0 && attendanceAlarm == null && !settings.getPaused();
   }
 
   /** Returns its place in an index of all zones' queues. */
@@ -208,7 +223,9 @@ final class TaskQueue extends Slot {
       queue.idleness.write(out);
       out.unsigned(queue.settings.getBackoffMs()).unsigned(queue.settings.getMaxBackoffMs());
       out.unsigned(queue.crashLooping).unsigned(queue.count(TaskState.BLOCKED));
-      if (queue.formerPlaces == 0 && queue.movedAway == 0) {
+      boolean hasAttendance =
+          queue.withSeveralLocks != 0 || queue.attendedAtMillis != NEVER_ATTENDED;
+      if (queue.formerPlaces == 0 && queue.movedAway == 0 && !hasAttendance) {
         queue.inflow.write(out);
       } else {
         queue
@@ -217,8 +234,12 @@ final class TaskQueue extends Slot {
             .unsigned(queue.formerPlaces)
             .unsigned(queue.lastDroppedUpdate);
       }
-      if (queue.movedAway != 0) {
+      if (queue.movedAway != 0 || hasAttendance) {
         out.unsigned(queue.movedAway);
+      }
+      if (hasAttendance) {
+        out.unsigned(queue.withSeveralLocks).signed(queue.attendedAtMillis);
+        LockAlarms.write(queue.attendanceAlarm, out);
       }
     }
 
@@ -255,6 +276,11 @@ final class TaskQueue extends Slot {
         queue.lastDroppedUpdate = in.unsigned();
       }
       queue.movedAway = in.hasMore() ? in.unsigned() : 0;
+      if (in.hasMore()) {
+        queue.withSeveralLocks = in.unsigned();
+        queue.attendedAtMillis = in.signed();
+        queue.attendanceAlarm = LockAlarms.read(in);
+      }
       if (queue.settings.equals(DEFAULT_SETTINGS)) {
         queue.settings =
             DEFAULT_SETTINGS; // Every claim reads them, and all queues can share these.
@@ -264,7 +290,7 @@ final class TaskQueue extends Slot {
 
     @Override
     public int heapBytes(TaskQueue queue) {
-      return 832 + 3 * queue.zone.length() + 2 * queue.name.length();
+      return 856 + 3 * queue.zone.length() + 2 * queue.name.length();
     }
   }
 }

@@ -53,6 +53,7 @@ final class Timers {
 
   private long nextDropMillis() {
     long millis = Math.min(tables.finished().nextDropMillis(), tables.forgetting().nextMillis());
+    millis = Math.min(millis, tables.locks().alarms.nextMillis());
     return Math.min(millis, tables.earlierSteps().nextMillis());
   }
 
@@ -103,6 +104,7 @@ final class Timers {
       tables.room().make();
     }
     overdueEvents.recordSome(lifecycle, nowMillis);
+    new KeptLocks(tables, nowMillis).answerSome();
     tables.locks().reopenSome();
     tables.earlierSteps().answerSome(nowMillis);
     tables.finished().dropExpired(nowMillis);

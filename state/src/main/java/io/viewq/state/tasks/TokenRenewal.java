@@ -54,7 +54,9 @@ record TokenRenewal(long era, long lastOldTicket, Rank from) implements Job {
     TaskIndexing indexing = new TaskIndexing(tables);
     Task task = tables.live().get(oldest);
     indexing.unfile(task);
+    long formerTicket = task.ticket;
     task.ticket = tables.ledger().nextTicket();
+    tables.locks().allOf(task).forEach(lock -> lock.noteNewToken(task, formerTicket));
     indexing.file(task, nowMillis);
     tables.room().settleClaims();
     return true;

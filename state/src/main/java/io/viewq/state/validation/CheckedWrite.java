@@ -32,7 +32,11 @@ final class CheckedWrite {
   long fingerprint;
   boolean hasRepeatedNames;
   int taskCount;
-  int awaitedIds;
+
+  /** How many entries its tasks have in their {@code after} and {@code locks}. */
+  int listedNames;
+
+  String level3Field = "";
   List<UnusedIdsHint.Names> newTasks = List.of();
   List<String> claimQueues = List.of();
   int claimMax;

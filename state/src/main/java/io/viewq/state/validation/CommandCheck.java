@@ -171,6 +171,7 @@ final class CommandCheck {
     long priority = priority(task.sint64(NewTask.PRIORITY_FIELD_NUMBER));
     long delayMillis = delay(task.int64(NewTask.DELAY_MS_FIELD_NUMBER));
     String lock = optionalName("lock", task, NewTask.LOCK_FIELD_NUMBER);
+    List<String> locks = task.has(NewTask.LOCKS_FIELD_NUMBER) ? locksOf(task) : List.of();
     String replyTo = optionalName("reply_to", task, NewTask.REPLY_TO_FIELD_NUMBER);
     int awaited = task.entryCount();
     boolean hasTag = task.has(NewTask.TAG_FIELD_NUMBER);
@@ -178,10 +179,16 @@ final class CommandCheck {
     draft.copyOptional(task, NewTask.ID_FIELD_NUMBER);
     draft.copy(task, NewTask.PAYLOAD_FIELD_NUMBER);
     out.signed(priority).unsigned(delayMillis);
-    draft.copyOptional(task, NewTask.LOCK_FIELD_NUMBER);
+    if (locks.isEmpty()) {
+      draft.copyOptional(task, NewTask.LOCK_FIELD_NUMBER);
+    } else {
+      out.text(locks.getFirst());
+    }
     draft.leave(
         Gap.TASK_BITS,
-        (hasTag ? Instructions.HAS_TAG : 0) | (awaited > 0 ? Instructions.HAS_AFTER : 0));
+        (hasTag ? Instructions.HAS_TAG : 0)
+            | (awaited > 0 ? Instructions.HAS_AFTER : 0)
+            | (locks.isEmpty() ? 0 : Instructions.HAS_LOCKS));
     draft.copyOptional(task, NewTask.REPLY_TO_FIELD_NUMBER);
     if (hasTag) {
       draft.copy(task, NewTask.TAG_FIELD_NUMBER);
@@ -195,14 +202,34 @@ final class CommandCheck {
         fingerprint.add(Fields.taskReference("after", task.textEntry(i)));
         draft.copyEntry(task, i);
       }
-      checked.awaitedIds += awaited;
+      checked.listedNames += awaited;
     }
     if (hasTag) {
       fingerprint.add(NewTask.TAG_FIELD_NUMBER);
       name("tag", task.text(NewTask.TAG_FIELD_NUMBER));
     }
+    if (!locks.isEmpty()) {
+      out.unsigned(locks.size() - 1L);
+      locks.subList(1, locks.size()).forEach(out::text);
+    }
     draft.leave(Gap.TASK_DIGEST, RepeatCheck.digestOf(meaning, replyTo));
-    return new UnusedIdsHint.Names(id, lock);
+    return new UnusedIdsHint.Names(id, locks.size() == 1 ? locks.getFirst() : lock);
+  }
+
+  private List<String> locksOf(WireMessage task) throws InvalidRequestException {
+    if (task.has(NewTask.LOCK_FIELD_NUMBER)) {
+      throw invalid("Give either `lock` or `locks`, not both.");
+    }
+    List<String> locks = task.texts("locks", NewTask.LOCKS_FIELD_NUMBER, Limits.LOCKS_PER_TASK);
+    fingerprint.add(NewTask.LOCKS_FIELD_NUMBER).add(locks.size());
+    for (String lock : locks) {
+      if (locks.indexOf(name("locks", lock)) != locks.lastIndexOf(lock)) {
+        throw invalid("`locks` has '" + lock + "' twice. Give each lock once.");
+      }
+    }
+    checked.listedNames += locks.size();
+    checked.level3Field = "locks";
+    return locks;
   }
 
   private void claim(WireMessage claim) throws InvalidRequestException {
@@ -438,6 +465,11 @@ final class CommandCheck {
 
   private void configure(WireMessage configure) throws InvalidRequestException {
     configure.requireAllKnown();
+    if (configure.has(Configure.LOCK_FIELD_NUMBER)
+        || configure.has(Configure.CAPACITY_FIELD_NUMBER)) {
+      capacity(configure);
+      return;
+    }
     name("queue", configure.text(Configure.QUEUE_FIELD_NUMBER));
     if (fingerprint.flag(configure.has(Configure.PAUSED_FIELD_NUMBER))) {
       fingerprint.flag(configure.bool(Configure.PAUSED_FIELD_NUMBER));
@@ -462,6 +494,21 @@ final class CommandCheck {
     if (configure.bool(Configure.IF_PAUSED_BY_RESTORE_FIELD_NUMBER)) {
       fingerprint.add(Configure.IF_PAUSED_BY_RESTORE_FIELD_NUMBER);
     }
+  }
+
+  /** No queue has an empty name, so that tells the fingerprint from a queue's. */
+  private void capacity(WireMessage configure) throws InvalidRequestException {
+    if (!configure.has(Configure.LOCK_FIELD_NUMBER)) {
+      throw invalid("`capacity` is a setting of a lock. Give a `lock`, and no `queue`.");
+    } else if (!configure.has(Configure.CAPACITY_FIELD_NUMBER)) {
+      throw invalid("`capacity` is missing. Say how many tasks may hold the `lock` at once.");
+    } else if (Long.bitCount(configure.fields()) > 2) {
+      throw invalid("A `lock` takes only a `capacity`. Configure a `queue` in another request.");
+    }
+    fingerprint.add("");
+    name("lock", configure.text(Configure.LOCK_FIELD_NUMBER));
+    range("capacity", configure.int32(Configure.CAPACITY_FIELD_NUMBER), 0, Limits.LOCK_CAPACITY);
+    checked.level3Field = "capacity";
   }
 
   private String name(String label, String name) throws InvalidRequestException {

@@ -17,13 +17,13 @@ import org.jspecify.annotations.Nullable;
 
 /** Has protobuf parse a frame, unless its objects would take more heap than any valid request's. */
 public final class RequestParser {
-  /** Well above what a task of the largest enqueue can have, beside its {@code after}. */
+  /** Well above what a task of the largest enqueue can have, beside its lists. */
   private static final int FIELDS_PER_TASK = 16;
 
   private static final int MAX_OBJECT_BYTES =
       Limits.TASKS_PER_REQUEST
           * (FIELDS_PER_TASK * Requests.PART_BYTES
-              + Limits.AWAITED_TASKS * Requests.AWAITED_ID_BYTES);
+              + (Limits.AWAITED_TASKS + Limits.LOCKS_PER_TASK) * Requests.AWAITED_ID_BYTES);
 
   private static final int SMALLEST_FIELD_BYTES = 2;
 
@@ -91,8 +91,10 @@ public final class RequestParser {
       int type = WireFormat.getTagWireType(tag);
       int field = WireFormat.getTagFieldNumber(tag);
       Nesting inner = nesting.inside(field);
-      boolean isAwaitedId = nesting == Nesting.NEW_TASK && field == NewTask.AFTER_FIELD_NUMBER;
-      bytes += isAwaitedId ? Requests.AWAITED_ID_BYTES : Requests.PART_BYTES;
+      boolean isListedName =
+          nesting == Nesting.NEW_TASK
+              && (field == NewTask.AFTER_FIELD_NUMBER || field == NewTask.LOCKS_FIELD_NUMBER);
+      bytes += isListedName ? Requests.AWAITED_ID_BYTES : Requests.PART_BYTES;
       if (type == WireFormat.WIRETYPE_START_GROUP) {
         throw new IOException("it has a group, and the schema has none.");
       } else if (type == WireFormat.WIRETYPE_LENGTH_DELIMITED && inner != null) {

@@ -125,6 +125,9 @@ public final class ValidRequest {
 
   /** Appends a write's message for the log, from its zone on. */
   public void writeForLog(RowWriter out, LogVersion version, UnusedIdsHint unusedIds) {
+    Invariant.check(
+        level3Field().isEmpty() || version.isAtLeast(LogVersion.V8),
+        "a write is sent below the level of its fields");
     write.draft.writeTo(out, write.frame, requester, version, unusedIds);
   }
 
@@ -243,6 +246,11 @@ public final class ValidRequest {
     return write.longestText;
   }
 
+  /** Returns the name of a field of a write that level 2 lacks, or else the empty string. */
+  public String level3Field() {
+    return write.level3Field;
+  }
+
   public boolean hasWhere() {
     return write.hasWhere;
   }
@@ -311,7 +319,7 @@ public final class ValidRequest {
   }
 
   private int contentBytes() {
-    return size() + Requests.AWAITED_ID_BYTES * write.awaitedIds;
+    return size() + Requests.AWAITED_ID_BYTES * write.listedNames;
   }
 
   private static Invariant.Violation violation(Exception cause) {

@@ -8,7 +8,9 @@ import io.viewq.protocol.Limits;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -147,6 +149,24 @@ final class WireMessage {
     return nested().open(frame, entries[index], type);
   }
 
+  /**
+   * Returns the entries of one of the schema's {@link WireSchema#lists}, or refuses more than that
+   * many. The message may have no unknown field.
+   */
+  List<String> texts(String label, int field, int most) throws InvalidRequestException {
+    List<String> texts = new ArrayList<>();
+    int count = 0;
+    for (at = start; at < end; ) {
+      int tag = (int) varint(end);
+      long span = value(WireFormat.getTagWireType(tag));
+      if (WireFormat.getTagFieldNumber(tag) == field && count++ < most) {
+        texts.add(textAt(span));
+      }
+    }
+    Fields.count(label, count, most);
+    return texts;
+  }
+
   /** Returns how many numbers a packed field has. */
   int packedCount(int field) throws InvalidRequestException {
     int count = 0;
@@ -183,7 +203,7 @@ final class WireMessage {
         hasUnknown = true;
       } else if (field == type.repeated()) {
         addEntry(value(wireType));
-      } else if (has(field)) {
+      } else if (has(field) && (type.lists() >>> field & 1) == 0) {
         throw irregular();
       } else {
         values[field] = value(wireType);

@@ -29,9 +29,10 @@ import io.viewq.protocol.wire.Write;
  * A field that is added to viewq.proto is refused as unknown until it is listed here.
  *
  * @param name the message's, for refusals
- * @param repeated the number of its one repeated field, or 0
+ * @param repeated the number of the repeated field whose entries a {@link WireMessage} notes, or 0
+ * @param lists its other repeated fields, which hold texts
  */
-record WireSchema(String name, long varints, long delimited, long fixed, int repeated) {
+record WireSchema(String name, long varints, long delimited, long fixed, int repeated, long lists) {
   static final long COMMANDS =
       setOf(
           Write.ENQUEUE_FIELD_NUMBER,
@@ -92,7 +93,8 @@ record WireSchema(String name, long varints, long delimited, long fixed, int rep
                   NewTask.LOCK_FIELD_NUMBER,
                   NewTask.REPLY_TO_FIELD_NUMBER,
                   NewTask.TAG_FIELD_NUMBER))
-          .withRepeated(NewTask.AFTER_FIELD_NUMBER);
+          .withRepeated(NewTask.AFTER_FIELD_NUMBER)
+          .withLists(NewTask.LOCKS_FIELD_NUMBER);
   static final WireSchema CLAIM =
       of("Claim")
           .withVarints(
@@ -166,8 +168,9 @@ record WireSchema(String name, long varints, long delimited, long fixed, int rep
               Configure.ON_OVERDUE_FIELD_NUMBER,
               Configure.BACKOFF_MS_FIELD_NUMBER,
               Configure.MAX_BACKOFF_MS_FIELD_NUMBER,
-              Configure.IF_PAUSED_BY_RESTORE_FIELD_NUMBER)
-          .withDelimited(setOf(Configure.QUEUE_FIELD_NUMBER));
+              Configure.IF_PAUSED_BY_RESTORE_FIELD_NUMBER,
+              Configure.CAPACITY_FIELD_NUMBER)
+          .withDelimited(setOf(Configure.QUEUE_FIELD_NUMBER, Configure.LOCK_FIELD_NUMBER));
 
   /** Whether it has a field of that number and wire type. */
   boolean has(int number, int wireType) {
@@ -182,23 +185,28 @@ record WireSchema(String name, long varints, long delimited, long fixed, int rep
   }
 
   private static WireSchema of(String name) {
-    return new WireSchema(name, 0, 0, 0, 0);
+    return new WireSchema(name, 0, 0, 0, 0, 0);
   }
 
   private WireSchema withVarints(int... numbers) {
-    return new WireSchema(name, setOf(numbers), delimited, fixed, repeated);
+    return new WireSchema(name, setOf(numbers), delimited, fixed, repeated, lists);
   }
 
   private WireSchema withDelimited(long numbers) {
-    return new WireSchema(name, varints, numbers, fixed, repeated);
+    return new WireSchema(name, varints, numbers, fixed, repeated, lists);
   }
 
   private WireSchema withFixed(int... numbers) {
-    return new WireSchema(name, varints, delimited, setOf(numbers), repeated);
+    return new WireSchema(name, varints, delimited, setOf(numbers), repeated, lists);
   }
 
   private WireSchema withRepeated(int number) {
-    return new WireSchema(name, varints, delimited | setOf(number), fixed, number);
+    return new WireSchema(name, varints, delimited | setOf(number), fixed, number, lists);
+  }
+
+  private WireSchema withLists(int... numbers) {
+    return new WireSchema(
+        name, varints, delimited | setOf(numbers), fixed, repeated, setOf(numbers));
   }
 
   private static long setOf(int... numbers) {

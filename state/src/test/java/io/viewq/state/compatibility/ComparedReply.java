@@ -22,6 +22,8 @@ final class ComparedReply {
       case FAILURE -> part.setFailure(reply.getFailure().toBuilder().clearMessage().clearCause());
       case RESOLVED -> part.setResolved(of(reply.getResolved()));
       case EVENTS -> part.setEvents(of(reply.getEvents()));
+      case LOCK ->
+          part.setLock(reply.getLock().toBuilder().clearCapacity().clearHeld().clearHolders());
       case QUEUE -> part.setQueue(of(reply.getQueue()));
       case QUEUES ->
           part.setQueues(

@@ -34,7 +34,13 @@ final class RandomFrames {
 
   /** Release 0.4.0 does not know them. */
   private static final Set<String> NEWER =
-      Set.of("Bearer.name", "Bearer.issued_second", "Request.resume");
+      Set.of(
+          "Bearer.name",
+          "Bearer.issued_second",
+          "Request.resume",
+          "NewTask.locks",
+          "Configure.lock",
+          "Configure.capacity");
 
   private static final List<String> ODD_TEXTS =
       List.of(

@@ -3,11 +3,13 @@ package io.viewq.state.tasks;
 import static io.viewq.state.tasks.BoardAudit.expect;
 
 import com.google.protobuf.MessageLite;
+import io.viewq.protocol.LockFields;
 import io.viewq.protocol.wire.Claim;
 import io.viewq.protocol.wire.ClaimTask;
 import io.viewq.protocol.wire.ClaimedTask;
 import io.viewq.protocol.wire.Claims;
 import io.viewq.protocol.wire.Complete;
+import io.viewq.protocol.wire.Configure;
 import io.viewq.protocol.wire.Enqueue;
 import io.viewq.protocol.wire.Enqueued;
 import io.viewq.protocol.wire.Event;
@@ -21,6 +23,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * Holds a board's answers, its events and its tasks to each other. Replicas could agree in error.
@@ -35,6 +38,12 @@ final class AnswerChecks {
   private final Set<String> recalled = new HashSet<>();
 
   private Map<String, Task> tasks = Map.of();
+  private Map<String, Task> earlierTasks = Map.of();
+
+  private final Map<Name, Integer> holders = new HashMap<>();
+
+  /** By the replies. */
+  private final Map<String, Integer> capacities = new HashMap<>();
 
   /** For each bulk release, how many tasks were overdue as it began. */
   private final Map<MessageLite.Builder, Long> overdueAtStart = new HashMap<>();
@@ -42,6 +51,7 @@ final class AnswerChecks {
   // These are about the present command.
   private final Set<String> unknownIds = new HashSet<>();
   private String comingQueue;
+  private boolean hadRecall;
   private final Set<String> freedLocks = new HashSet<>();
 
   /** Those of recalled tasks' dependants may come after the claim that met them. */
@@ -55,6 +65,7 @@ final class AnswerChecks {
     unknownIds.clear();
     freedLocks.clear();
     replies.clear();
+    hadRecall = tables().bulk().hasRecallIn(board.zone);
     switch (command) {
       case ClaimTask.Builder claim ->
           comingQueue = board.board.comingQueueOf(board.zone, claim.getTask());
@@ -81,7 +92,7 @@ final class AnswerChecks {
       recalled.remove(id);
     }
     if (kind == Event.Kind.COMPLETED) {
-      freedLocks.add(event.getLock());
+      freedLocks.addAll(LockFields.of(event));
     } else if (kind == Event.Kind.ENQUEUED) {
       replies.add(id);
     }
@@ -89,7 +100,12 @@ final class AnswerChecks {
 
   /** Takes the unfinished tasks, once all events up to now have been followed. */
   void checkTasks(Map<String, Task> present) {
+    earlierTasks = tasks;
     tasks = present;
+    holders.clear();
+    tasks.values().stream()
+        .filter(Task::isHeld)
+        .forEach(task -> task.allLocks().forEach(lock -> holders.merge(lock, 1, Integer::sum)));
     expect(tasks.keySet().equals(unfinished), "the feed tells of other tasks", unfinished);
     tasks.forEach(
         (id, task) -> {
@@ -108,7 +124,10 @@ final class AnswerChecks {
     }
 
     switch (command) {
-      case Claim.Builder claim -> checkNoneIsLeft(claim, reply.getClaims());
+      case Claim.Builder claim ->
+          checkNoneIsLeft(
+              claim, reply.getClaims(), reply.getClaims().getTasksCount() > 0 && isBudgetTight());
+      case Configure.Builder it when it.hasLock() -> capacities.put(it.getLock(), it.getCapacity());
       case ClaimTask.Builder _ ->
           expect(
               reply.getClaims().getTasks(0).getQueue().equals(comingQueue),
@@ -122,27 +141,51 @@ final class AnswerChecks {
       case Enqueue.Builder enqueue when isMended() -> checkCreated(enqueue, reply.getEnqueued());
       case Complete.Builder complete when isMended() && complete.hasNext() -> {
         checkYield(reply.getCompleted().getNext());
-        checkNoneIsLeft(complete.getNext().toBuilder(), reply.getCompleted().getNext());
+        checkNoneIsLeft(
+            complete.getNext().toBuilder(), reply.getCompleted().getNext(), isBudgetTight());
       }
       default -> {}
     }
+    Claims granted = reply.hasCompleted() ? reply.getCompleted().getNext() : reply.getClaims();
+    for (ClaimedTask claim : granted.getTasksList()) {
+      for (String lock : LockFields.of(claim)) {
+        expect(placesOf(Name.of(lock)) >= 0, "a claim has passed the capacity of", lock);
+      }
+    }
   }
 
-  private void checkNoneIsLeft(Claim.Builder claim, Claims granted) {
-    if (granted.getTasksCount() == claim.getMax()) {
+  private void checkNoneIsLeft(Claim.Builder claim, Claims granted, boolean mayEndShort) {
+    if (granted.getTasksCount() == claim.getMax() || (mayEndShort && isAnyLockShared())) {
       return;
     }
     for (Task task : tasks.values()) {
       if (claim.getQueuesList().contains(task.queue.text())
           && isReadyAndUnpaused(task)
-          && !mustYield(Name.textOf(task.lock), task.priority)
+          && task.allLocks().stream().allMatch(lock -> placesOf(lock) > 0)
           && !replies.contains(task.id())) {
         expect(
-            task.lock != null && tables().locks().named(task.zone, task.lock).heldTask() != null,
+            task.allLocks().stream().anyMatch(lock -> mayYield(lock, task)),
             "a claim has passed over",
             task.id());
       }
     }
+  }
+
+  /** Not from the lock's row, which could be wrong in the same way as the claim. */
+  private int placesOf(Name lock) {
+    return capacities.getOrDefault(lock.text(), 1) - holders.getOrDefault(lock, 0);
+  }
+
+  /** {@link ReferenceLocks} says for which tasks a lock must be kept. */
+  private boolean mayYield(Name lock, Task task) {
+    return placesOf(lock) == 1
+        && (isWantedMoreUrgently(lock.text(), task.priority)
+            || Stream.concat(tasks.values().stream(), earlierTasks.values().stream())
+                .anyMatch(
+                    it ->
+                        it.hasSeveralLocks()
+                            && it.allLocks().contains(lock)
+                            && (it.priority < task.priority || task.state == TaskState.DELAYED)));
   }
 
   private void checkCreated(Enqueue.Builder enqueue, Enqueued result) {
@@ -156,16 +199,30 @@ final class AnswerChecks {
   /** A completion's {@code next} leaves a freed lock to a more urgent task in any queue. */
   private void checkYield(Claims next) {
     for (ClaimedTask claim : next.getTasksList()) {
-      expect(!mustYield(claim.getLock(), claim.getPriority()), "`next` has not yielded", claim);
+      expect(
+          isAnyLockShared() || !isWantedMoreUrgently(claim.getLock(), claim.getPriority()),
+          "`next` has not yielded",
+          claim);
     }
   }
 
-  private boolean mustYield(String lock, long priority) {
+  private boolean isAnyLockShared() {
+    return !capacities.isEmpty()
+        || Stream.concat(tasks.values().stream(), earlierTasks.values().stream())
+            .anyMatch(Task::hasSeveralLocks);
+  }
+
+  /** A running recall allows each claim only a few steps. */
+  private boolean isBudgetTight() {
+    return !board.limits.equals(EntryLimits.DEFAULT) || hadRecall;
+  }
+
+  private boolean isWantedMoreUrgently(String lock, long priority) {
     return freedLocks.contains(lock)
         && tasks.values().stream()
             .anyMatch(
                 it ->
-                    lock.equals(Name.textOf(it.lock))
+                    it.allLocks().contains(Name.of(lock))
                         && it.priority < priority
                         && isReadyAndUnpaused(it));
   }

@@ -7,6 +7,7 @@ import io.viewq.protocol.wire.TaskState;
 import io.viewq.rows.Key;
 import io.viewq.rows.Name;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -15,7 +16,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 
 /**
  * Checks that a board's indexes, runs, lanes and counts say just what its tasks do. Damage there
@@ -63,13 +63,23 @@ final class BoardAudit {
 
   private void checkAll() {
     all(Keys.queuesOf(zone)).forEach(queue -> checkQueue(tables.queues().peek(queue.target())));
-    groupedBy(task -> Name.textOf(task.lock)).forEach(this::checkLock);
+    Map<Name, List<Task>> users = new HashMap<>();
+    for (Task task : tasks.values()) {
+      task.allLocks().forEach(it -> users.computeIfAbsent(it, _ -> new ArrayList<>()).add(task));
+    }
+    BranchAudit branches = new BranchAudit(tables, zone, tasks.values());
+    users.forEach((lock, some) -> checkLock(lock, some, branches));
     expect(notices.isEmpty(), "a notice is of no lane", notices);
     groupedBy(task -> Name.textOf(task.tag)).forEach(this::checkTag);
     checkStepsAlarms();
     for (Task task : tasks.values()) {
       checkLinks(task);
-      if (task.isWaiting() && task.lock == null) {
+      if (task.hasSeveralLocks() && offered.contains(task.key)) {
+        expect(
+            task.allLocks().stream().anyMatch(it -> branches.isInLaneOf(it, task)),
+            "offered from a branch",
+            task.key);
+      } else if (task.isWaiting() && task.lock == null) {
         expect(offered.contains(task.key) || runs.containsKey(task.key), "not offered", task.key);
       }
     }
@@ -108,6 +118,11 @@ final class BoardAudit {
         "a delay has no timer",
         queue.name);
 
+    expect(
+        queue.withSeveralLocks
+            == found.stream().filter(it -> it.isWaiting() && it.hasSeveralLocks()).count(),
+        "tasks with several locks are miscounted",
+        queue.name);
     Counts counts = new Counts();
     for (Task task : found) {
       expect(task.queue.equals(queue.name), "a task is in another's queue", task.key);
@@ -142,11 +157,22 @@ final class BoardAudit {
     return rows;
   }
 
-  private void checkLock(String text, List<Task> users) {
-    Name name = Name.of(text);
+  private void checkLock(Name name, List<Task> users, BranchAudit branches) {
     Locks.Lock lock = tables.locks().named(zone, name);
-    List<String> held = users.stream().filter(Task::isHeld).map(Task::id).toList();
-    expect(held.equals(Stream.ofNullable(lock.heldTask()).toList()), "wrong holders of", name);
+    List<Key> held =
+        users.stream()
+            .filter(Task::isHeld)
+            .sorted(Comparator.comparingLong(task -> task.ticket))
+            .map(task -> task.key)
+            .toList();
+    List<Key> listed = lock.heldTasks(Integer.MAX_VALUE);
+    boolean isInOrder = listed.equals(held) || tables.ledger().quarantine.isRenewingTokens();
+    expect(isInOrder && listed.containsAll(held), "wrong holders of", name);
+    expect(
+        lock.heldCount() == held.size() && listed.size() == held.size(),
+        "holds are miscounted",
+        name);
+    branches.checkLock(lock, users);
     List<Task> blocked = users.stream().filter(it -> it.state == TaskState.BLOCKED).toList();
     expect(
         keysOf(blocked).containsAll(targetsOf(Keys.blockedWith(zone, name))),
@@ -161,9 +187,10 @@ final class BoardAudit {
           name);
       return;
     }
-    expect(targetsOf(lock.lanes).equals(keysOf(waiting)), "wrong tasks in the lanes of", name);
+    List<Task> inLanes = waiting.stream().filter(it -> branches.isInLaneOf(name, it)).toList();
+    expect(targetsOf(lock.lanes).equals(keysOf(inLanes)), "wrong tasks in the lanes of", name);
     Set<Key> parked = new HashSet<>();
-    waiting.stream()
+    inLanes.stream()
         .collect(groupingBy(Task::queueKey))
         .forEach(
             (queue, lane) -> {
@@ -180,6 +207,7 @@ final class BoardAudit {
               }
             });
     expect(targetsOf(Keys.parkedLanes(zone, name)).equals(parked), "wrongly parked", name);
+    expect(parked.isEmpty() || branches.mayHaveParked(lock), "lanes stay parked at", name);
   }
 
   private void checkTag(String name, List<Task> tagged) {

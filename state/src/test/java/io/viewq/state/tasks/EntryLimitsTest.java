@@ -219,7 +219,7 @@ class EntryLimitsTest {
           Checkpoint.ORIGIN,
           changes ->
               changes.put(
-                  Table.ROWS, Keys.lockHolder(Name.of(board.zone), Name.of("bay")).bytes(), row));
+                  Table.ROWS, Keys.lockRow(Name.of(board.zone), Name.of("bay")).bytes(), row));
     }
     board.open();
     board.nowMillis += 10;

@@ -1,5 +1,6 @@
 package io.viewq.state.tasks;
 
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -11,12 +12,29 @@ class EveryVerbTest {
 
   @Test
   void replicasAgreeAndStaySoundUnderAnyMixOfVerbs() {
+    runSeeds(200, run -> run.takeSteps(STEPS));
+  }
+
+  @Test
+  void andSoTheyDoOnceTasksHaveSeveralLocksAndLocksHaveCapacities() {
+    VerbTally tally =
+        runSeeds(
+            50,
+            run -> {
+              run.takeSteps(STEPS / 10);
+              run.shareLocks();
+              run.takeSteps(STEPS);
+            });
+    tally.assertSuccessOf(VerbTally.OF_SHARED_LOCKS);
+  }
+
+  private static VerbTally runSeeds(long usualSeeds, Consumer<MixedRun> steps) {
     VerbTally tally = new VerbTally();
     long first = Long.getLong("viewq.firstSeed", 0);
-    for (long seed = first; seed < first + Long.getLong("viewq.modelSeeds", 200); seed++) {
+    for (long seed = first; seed < first + Long.getLong("viewq.modelSeeds", usualSeeds); seed++) {
       try {
         MixedRun run = new MixedRun(seed, tally);
-        run.takeSteps(STEPS);
+        steps.accept(run);
         run.finishJobs();
       } catch (RuntimeException | AssertionError e) {
         throw new AssertionError("seed " + seed, e);
@@ -24,5 +42,6 @@ class EveryVerbTest {
     }
     tally.assertSuccessOf(VerbTally.OF_ONE_TASK);
     tally.assertSuccessOf(VerbTally.OF_MANY_TASKS);
+    return tally;
   }
 }

@@ -68,6 +68,9 @@ public final class MixedCommands {
 
   private int names;
 
+  /** How many of the tasks with a lock get a list of them. */
+  private int percentListed;
+
   /** The padding ends the name of each task, queue, lock and tag. */
   public MixedCommands(Dice dice, EntryLimits limits, String padding) {
     this.dice = dice;
@@ -102,6 +105,12 @@ public final class MixedCommands {
             this::bulkOperation)) {
       verbs.addAll(Collections.nCopies(dice.oneOf(0, 1, 1, 3), verb));
     }
+  }
+
+  /** From now on it also draws lists of locks, and capacities. Those need level 3. */
+  public void shareLocks() {
+    percentListed = dice.oneOf(10, 50, 100);
+    verbs.addAll(Collections.nCopies(dice.oneOf(0, 1, 2), this::capacity));
   }
 
   public static Write writeOf(MessageLite.Builder command) {
@@ -193,6 +202,11 @@ public final class MixedCommands {
     dice.sometimes(
         2, () -> task.setPayload(TestBoard.jsonOfBytes(LiveTasks.INLINE_PAYLOAD_BYTES + 1)));
     dice.sometimes(percentLocked, () -> task.setLock(lock()));
+    if (percentListed > 0 && task.hasLock() && dice.chance(percentListed)) {
+      Stream<String> more = Stream.generate(this::sharedLock).limit(dice.oneOf(0, 1, 1, 2, 7));
+      List<String> all = Stream.concat(Stream.of(task.getLock()), more).distinct().toList();
+      task.clearLock().addAllLocks(all);
+    }
     dice.sometimes(75, () -> task.setTag(tag()));
     dice.sometimes(5, () -> task.setReplyTo(queue()));
     while (dice.chance(percentAwaiting)) {
@@ -293,6 +307,14 @@ public final class MixedCommands {
         .setMaxAttempts(dice.oneOf(1, 2, 25))
         .setBackoffMs(dice.chance(percentDelayed) ? millis() : 0)
         .setOnOverdue(dice.chance(60) ? OnOverdue.HOLD : OnOverdue.REQUEUE);
+  }
+
+  private Configure.Builder capacity() {
+    return Configure.newBuilder().setLock(sharedLock()).setCapacity(dice.oneOf(0, 1, 2, 2, 3, 9));
+  }
+
+  private String sharedLock() {
+    return dice.chance(60) ? "aisle-" + dice.below(3) + padding : lock();
   }
 
   private Where where() {

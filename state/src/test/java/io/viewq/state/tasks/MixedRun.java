@@ -68,6 +68,12 @@ final class MixedRun {
     answers = new AnswerChecks(calm);
   }
 
+  /** Has the rest of the run use lists of locks and capacities, at level 3. */
+  void shareLocks() {
+    calm.version = harried.version = LogVersion.CURRENT;
+    commands.shareLocks();
+  }
+
   /** Leaves jobs and timers running. */
   void takeSteps(int steps) {
     for (int step = 0; step < steps; step++) {

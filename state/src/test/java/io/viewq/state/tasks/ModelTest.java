@@ -6,12 +6,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.MessageLite;
 import io.viewq.protocol.wire.Cancel;
 import io.viewq.protocol.wire.Claim;
+import io.viewq.protocol.wire.Claims;
+import io.viewq.protocol.wire.Configure;
 import io.viewq.protocol.wire.Enqueue;
 import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.protocol.wire.Event;
 import io.viewq.protocol.wire.EventPage;
 import io.viewq.protocol.wire.Found;
+import io.viewq.protocol.wire.GetLock;
 import io.viewq.protocol.wire.ListQueues;
+import io.viewq.protocol.wire.LockInfo;
 import io.viewq.protocol.wire.ReadEvents;
 import io.viewq.protocol.wire.Release;
 import io.viewq.protocol.wire.Reply;
@@ -63,6 +67,10 @@ class ModelTest {
     return new Random(0).longs(Long.getLong("viewq.modelSeeds", 90));
   }
 
+  static LongStream seedsWithSharedLocks() {
+    return new Random(1).longs(Long.getLong("viewq.modelSeeds", 24));
+  }
+
   @AfterAll
   static void everyVerbHasSucceeded() {
     TALLY.assertSuccessOf(VerbTally.OF_ONE_TASK);
@@ -71,10 +79,20 @@ class ModelTest {
   @ParameterizedTest
   @MethodSource("seeds")
   void replicasAgreeWithTheReferenceAndStoreTheSameRows(long seed) {
+    run(seed, /* sharesLocks= */ false);
+  }
+
+  @ParameterizedTest
+  @MethodSource("seedsWithSharedLocks")
+  void andSoTheyDoWithSeveralLocksAndCapacities(long seed) {
+    run(seed, /* sharesLocks= */ true);
+  }
+
+  private void run(long seed, boolean sharesLocks) {
     random = new Random(seed);
     long keepFinishedMillis = random.nextBoolean() ? random.nextInt(10) : random.nextInt(3_000);
     EntryLimits limits =
-        random.nextInt(4) == 0
+        random.nextInt(sharesLocks ? 2 : 4) == 0
             ? EntryLimits.DEFAULT
             : new EntryLimits(random.nextInt(3), random.nextInt(6), 1 + random.nextInt(10));
     // The reference passes an outcome on at once, as a replica does if its entries have room.
@@ -96,6 +114,9 @@ class ModelTest {
     reference = new ReferenceZone(calm.zone, keepFinishedMillis);
     commands = new RandomCommands(random, reference);
     commands.hasSteps = hasSteps;
+    commands.sharesLocks = sharesLocks;
+    reference.mayEndShort =
+        sharesLocks && limits.lanesPerEntry() < EntryLimits.DEFAULT.lanesPerEntry();
     for (int step = 0; step < STEPS; step++) {
       changeAndCheckAnnouncement();
       harry();
@@ -113,6 +134,7 @@ class ModelTest {
         .as("the lists of queues, and their count")
         .hasSize(3);
     assertThat(sharedRows(calm))
+        .filteredOn(row -> !row.startsWith(Keys.LAST_LOCK_TICKET + "="))
         .hasSize(reference.queues().size() + /* the head of the events */ 1);
   }
 
@@ -170,6 +192,8 @@ class ModelTest {
       return commands.chance(80) && apply(command, sent);
     }
     TALLY.note(command, reply);
+    Claims granted = reply.hasCompleted() ? reply.getCompleted().getNext() : reply.getClaims();
+    reference.granted = TestBoard.ids(granted.getTasksList());
     Reply expected = reference.apply(calm.worker, command.build());
     reference.pass(0, this::isRemembered);
     Reply.Builder actual = reply.toBuilder();
@@ -256,7 +280,7 @@ class ModelTest {
               .isEqualTo(reference.queues());
       case 12 -> checkSearch(Sought.OVERDUE_TASKS, TaskState.OVERDUE);
       case 13 -> checkSearch(Sought.DEAD_TASKS, TaskState.DEAD);
-
+      case 14 -> checkLock(commands.sharesLocks ? commands.sharedLock() : "lock-0");
       case 23 -> checkListing(commands.queue(), TaskState.BLOCKED);
       case 15 -> checkFeed(commands.oneOf(1, 7));
       case 16, 17, 18 -> harried.draft(random.nextInt(20_000));
@@ -320,6 +344,18 @@ class ModelTest {
             reference.all().filter(item -> item.is(state)).map(item -> item.info.getId()).toList());
   }
 
+  private void checkLock(String lock) {
+    LockInfo shown = harried.read(GetLock.newBuilder().setLock(lock)).getLock();
+    ReferenceLocks locks = reference.locks();
+    assertThat(shown.getCapacity()).isEqualTo(locks.capacityOf(lock));
+    assertThat(shown.getHoldersList())
+        .hasSize(shown.getHeld())
+        .isEqualTo(
+            locks.holdersOf(lock).stream()
+                .map(item -> item.info.clone().clearPayload().clearReason().build())
+                .toList());
+  }
+
   private void checkWorker(String worker) {
     assertThat(harried.board.worker(harried.zone, worker, harried.nowMillis).getHeldList())
         .isEqualTo(reference.held(worker));
@@ -344,6 +380,12 @@ class ModelTest {
           apply(
               Release.newBuilder().setTask(item.info.getId()).setExpect(ReferenceZone.sight(item)));
         }
+      }
+    }
+    for (String lock : List.copyOf(reference.capacities.keySet())) {
+      Configure.Builder reset = Configure.newBuilder().setLock(lock).setCapacity(1);
+      while (!apply(reset, calm.send(reset))) {
+        beginEntry();
       }
     }
     reference.pass(10_000);

@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /** Draws valid commands, most of which succeed. The seed also picks the shape of the zone. */
 final class RandomCommands {
@@ -37,6 +38,9 @@ final class RandomCommands {
 
   /** Whether it gives tasks an {@code after}. */
   boolean hasSteps;
+
+  /** Whether it gives tasks {@code locks}, and locks a capacity. */
+  boolean sharesLocks;
 
   RandomCommands(Random random, ReferenceZone zone) {
     this.random = random;
@@ -112,7 +116,7 @@ final class RandomCommands {
               Update.newBuilder().setTask(anyId()),
               it -> it.setPriority(priority()),
               it -> it.setQueue(queue()));
-      default -> configure();
+      default -> sharesLocks && chance(50) ? capacity() : configure();
     };
   }
 
@@ -136,6 +140,11 @@ final class RandomCommands {
       if (chance(percentLocked)) {
         lastLock = chance(20) ? lastLock : random.nextInt(locks);
         task.setLock("lock-" + lastLock);
+        if (sharesLocks && chance(60)) {
+          Stream<String> more = Stream.generate(this::sharedLock).limit(oneOf(0, 1, 1, 2, 7));
+          List<String> all = Stream.concat(Stream.of(task.getLock()), more).distinct().toList();
+          task.clearLock().addAllLocks(all);
+        }
       }
       if (chance(15)) {
         task.setReplyTo(queue());
@@ -165,7 +174,12 @@ final class RandomCommands {
     switch (random.nextInt(10)) {
       case 0 -> enqueue.setQueue(queue());
       case 1 -> task.setPayload(TestBoard.json("2"));
-      case 2 -> task.clearLock();
+      case 2 -> {
+        List<String> others = List.copyOf(task.getLocksList()).reversed();
+        task.clearLock()
+            .clearLocks()
+            .addAllLocks(others.size() > 2 && chance(50) ? others.subList(0, 2) : others);
+      }
       case 3 -> task.setReplyTo(queue());
       case 4 -> task.setDelayMs(millis());
       case 5 -> task.clearAfter();
@@ -190,6 +204,14 @@ final class RandomCommands {
         it -> it.setMax(1 + random.nextInt(4)),
         it -> it.setOrder(ClaimOrder.PRIORITY),
         it -> it.setLeaseMs(millis()));
+  }
+
+  String sharedLock() {
+    return chance(60) ? "aisle-" + random.nextInt(4) : "lock-" + random.nextInt(locks);
+  }
+
+  private Configure.Builder capacity() {
+    return Configure.newBuilder().setLock(sharedLock()).setCapacity(oneOf(0, 1, 2, 2, 3, 9));
   }
 
   private Configure.Builder configure() {

@@ -12,6 +12,7 @@ import static io.viewq.state.tasks.TestBoard.WALL_MILLIS;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
+import io.viewq.protocol.LockFields;
 import io.viewq.protocol.wire.Cancel;
 import io.viewq.protocol.wire.Changed;
 import io.viewq.protocol.wire.Claim;
@@ -52,6 +53,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
@@ -98,7 +100,17 @@ final class ReferenceZone {
 
   final Map<String, Item> items = new LinkedHashMap<>();
   final List<Event> events = new ArrayList<>();
+  final Map<String, Integer> capacities = new TreeMap<>();
   long leasesHeldUntilMillis;
+
+  /**
+   * The ids that the board has granted for the present command. They settle what the API leaves
+   * open.
+   */
+  List<String> granted = List.of();
+
+  /** Whether entries have so little room that a claim of shared locks may end short. */
+  boolean mayEndShort;
 
   /** The finished tasks whose dependants have yet to hear of it. */
   private final List<Item> ended = new ArrayList<>();
@@ -220,7 +232,7 @@ final class ReferenceZone {
     try {
       switch (command) {
         case Enqueue it -> reply.setEnqueued(enqueue(it));
-        case Claim it -> reply.setClaims(claim(worker, it, Set.of()));
+        case Claim it -> reply.setClaims(claim(worker, it, Set.of(), /* isNext= */ false));
         case ClaimTask it -> reply.setClaims(claimTask(worker, it));
         case Complete it -> reply.setCompleted(complete(worker, it));
         case Requeue it -> reply.setChanged(requeue(it));
@@ -302,14 +314,19 @@ final class ReferenceZone {
     }
     Refused refused = new Refused(ErrorCode.TASK_UNAVAILABLE);
     refused.failure.setState(item.info.getState());
-    all()
-        .filter(other -> other.info.hasHolder() && (other.equals(item) || sharesLock(other, item)))
-        .forEach(other -> refused.failure.setHolder(other.info.getHolder()));
+    ReferenceLocks locks = locks();
+    List<String> full = item.isFinished() ? List.of(item.info.getLock()) : locks.fullOf(item);
+    (item.info.hasHolder()
+            ? Stream.of(item)
+            : full.stream().flatMap(it -> locks.holdersOf(it).stream()))
+        .findFirst()
+        .ifPresent(holder -> refused.failure.setHolder(holder.info.getHolder()));
+    setIf(!item.isFinished() && !item.info.hasHolder(), refused.failure::addAllLocks, full);
     throw refused;
   }
 
   private Claims.Builder claimTask(String worker, ClaimTask claim) {
-    Item item = available(claim.getTask(), it -> isClaimable(it, heldLocks()));
+    Item item = available(claim.getTask(), locks()::isClaimable);
     return Claims.newBuilder().addTasks(take(worker, item, claim.getLeaseMs()));
   }
 
@@ -324,7 +341,12 @@ final class ReferenceZone {
     passOutcomesOn();
     Completed.Builder completed = Completed.newBuilder();
     return complete.hasNext()
-        ? completed.setNext(claim(worker, complete.getNext(), Set.of(item.info.getLock())))
+        ? completed.setNext(
+            claim(
+                worker,
+                complete.getNext(),
+                Set.copyOf(ReferenceLocks.of(item)),
+                /* isNext= */ true))
         : completed;
   }
 
@@ -332,7 +354,7 @@ final class ReferenceZone {
     Set<String> locks = new HashSet<>();
     complete
         .getTasksList()
-        .forEach(it -> locks.add(heldWith(it.getTask(), it.getToken()).info.getLock()));
+        .forEach(it -> locks.addAll(ReferenceLocks.of(heldWith(it.getTask(), it.getToken()))));
     complete
         .getTasksList()
         .forEach(
@@ -343,7 +365,7 @@ final class ReferenceZone {
     passOutcomesOn();
     Completed.Builder completed = Completed.newBuilder().setCount(complete.getTasksCount());
     return complete.hasNext()
-        ? completed.setNext(claim(worker, complete.getNext(), locks))
+        ? completed.setNext(claim(worker, complete.getNext(), locks, /* isNext= */ true))
         : completed;
   }
 
@@ -436,7 +458,8 @@ final class ReferenceZone {
         List<Item> awaited = steps.stream().filter(it -> !it.is(COMPLETED)).toList();
         hasHadSteps |= !steps.isEmpty();
         Item item = add(id, enqueue.getQueue(), task.getPayload(), task.getDelayMs());
-        setIf(task.hasLock(), item.info.setPriority(task.getPriority())::setLock, task.getLock());
+        item.info.setPriority(task.getPriority()).addAllLocks(task.getLocksList());
+        LockFields.of(task).stream().findFirst().ifPresent(item.info::setLock);
         item.replyTo = task.getReplyTo();
         item.given = Enqueue.newBuilder().setQueue(enqueue.getQueue()).addTasks(task).build();
         item.steps = steps;
@@ -452,7 +475,16 @@ final class ReferenceZone {
   private static boolean isSameWork(Item earlier, String queue, NewTask repeat) {
     NewTask first = earlier.given.getTasks(0);
     UnaryOperator<NewTask> work =
-        task -> task.toBuilder().clearId().clearPriority().clearDelayMs().clearAfter().build();
+        task ->
+            task.toBuilder()
+                .clearId()
+                .clearPriority()
+                .clearDelayMs()
+                .clearAfter()
+                .clearLock()
+                .clearLocks()
+                .addAllLocks(new TreeSet<>(LockFields.of(task)))
+                .build();
     return List.of(earlier.given.getQueue(), earlier.info.getQueue()).contains(queue)
         && work.apply(first).equals(work.apply(repeat))
         && repeat.getDelayMs() <= first.getDelayMs()
@@ -540,18 +572,23 @@ final class ReferenceZone {
     return item;
   }
 
-  private Claims.Builder claim(String worker, Claim claim, Set<String> freedLocks) {
+  private Claims.Builder claim(String worker, Claim claim, Set<String> freedLocks, boolean isNext) {
     Claims.Builder claims = Claims.newBuilder();
     while (claims.getTasksCount() < Math.max(1, claim.getMax())) {
-      Set<String> heldLocks = heldLocks();
+      ReferenceLocks locks = locks();
+      int index = claims.getTasksCount();
+      String chosen = index < granted.size() ? granted.get(index) : null;
+      if (chosen == null && mayEndShort && (index > 0 || isNext)) {
+        break;
+      }
       Optional<Item> first =
           claim.getQueuesList().stream()
               .flatMap(queue -> in(queue, READY))
               .sorted(
                   Comparator.comparingLong(
                       it -> claim.getOrder() == ClaimOrder.PRIORITY ? it.info.getPriority() : 0))
-              .filter(it -> isClaimable(it, heldLocks))
-              .filter(it -> !(freedLocks.contains(it.info.getLock()) && isOutranked(it, heldLocks)))
+              .filter(it -> locks.isClaimable(it) && !locks.mustYield(it, freedLocks))
+              .filter(it -> it.info.getId().equals(chosen) || !locks.mayYield(it, freedLocks))
               .findFirst();
       if (first.isEmpty()) {
         break;
@@ -561,33 +598,16 @@ final class ReferenceZone {
     return claims;
   }
 
-  private boolean isOutranked(Item item, Set<String> heldLocks) {
-    return all()
-        .anyMatch(
-            other ->
-                sharesLock(other, item)
-                    && isClaimable(other, heldLocks)
-                    && !other.info.getQueue().equals(item.info.getQueue())
-                    && other.info.getPriority() < item.info.getPriority());
-  }
-
+  /** Returns a task that a claim must find. */
   Optional<Item> next(String queue) {
-    Set<String> heldLocks = heldLocks();
-    return in(queue, READY).filter(item -> isClaimable(item, heldLocks)).findFirst();
+    ReferenceLocks locks = locks();
+    return in(queue, READY)
+        .filter(item -> locks.isClaimable(item) && !locks.mayYield(item, Set.of()))
+        .findFirst();
   }
 
-  private boolean isClaimable(Item item, Set<String> heldLocks) {
-    return item.is(READY)
-        && !settings(item).getPaused()
-        && !heldLocks.contains(item.info.getLock());
-  }
-
-  private Set<String> heldLocks() {
-    Set<String> locks = new HashSet<>();
-    all()
-        .filter(item -> item.info.hasHolder() && item.info.hasLock())
-        .forEach(item -> locks.add(item.info.getLock()));
-    return locks;
+  ReferenceLocks locks() {
+    return new ReferenceLocks(all(), capacities, item -> settings(item).getPaused());
   }
 
   private ClaimedTask take(String worker, Item item, long leaseMillis) {
@@ -683,6 +703,7 @@ final class ReferenceZone {
             .setTask(item.info.getId())
             .setQueue(item.info.getQueue())
             .setKind(kind)
+            .addAllLocks(item.info.getLocksList())
             .setAtMs(WALL_MILLIS + nowMillis)
             .setAttempt(item.info.getAttempt());
     setIf(item.info.hasHolder(), event::setWorker, item.info.getHolder());
@@ -705,6 +726,11 @@ final class ReferenceZone {
   }
 
   private Configured.Builder configure(Configure given) {
+    if (given.hasLock()) {
+      ticket++;
+      capacities.put(given.getLock(), given.getCapacity());
+      return Configured.newBuilder().setLock(given.getLock()).setCapacity(given.getCapacity());
+    }
     QueueSettings.Builder settings = queue(given.getQueue()).getSettings().toBuilder();
     setIf(given.hasPaused(), settings::setPaused, given.getPaused());
     setIf(given.hasLeaseMs(), settings::setLeaseMs, given.getLeaseMs());
@@ -783,6 +809,7 @@ final class ReferenceZone {
             .setPriority(item.info.getPriority())
             .setAttempt(item.info.getAttempt())
             .setEnqueuedAtMs(item.info.getEnqueuedAtMs())
+            .addAllLocks(item.info.getLocksList())
             .setToken(item.ticket);
     setIf(item.info.hasLock(), claim::setLock, item.info.getLock());
     return claim.setLeaseMs(Math.max(0, item.dueMillis - 1 - nowMillis)).build();
@@ -808,10 +835,6 @@ final class ReferenceZone {
                         .setMaxAttempts(25)
                         .setBackoffMs(0)
                         .setMaxBackoffMs(3_600_000)));
-  }
-
-  private static boolean sharesLock(Item one, Item other) {
-    return one.info.hasLock() && one.info.getLock().equals(other.info.getLock());
   }
 
   private static <T> void setIf(boolean given, Consumer<T> setter, T value) {

@@ -38,6 +38,7 @@ class RepeatedIdTest {
       Map.of(
           "payload", task -> task.setPayload(json("2")),
           "lock", NewTask.Builder::clearLock,
+          "locks", task -> task.addLocks(task.getLock()).addLocks("aisle").clearLock(),
           "tag", task -> task.setTag("other"),
           "reply_to", NewTask.Builder::clearReplyTo,
           "after", task -> task.addAfter("b"),

@@ -82,7 +82,7 @@ final class TestBoard {
   long keepEventsMillis;
 
   private final long keepFinishedMillis;
-  private final EntryLimits limits;
+  final EntryLimits limits;
   private final long cacheBytes;
   private long position;
   private boolean isDrafting;

@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.MessageLite;
 import io.viewq.protocol.wire.Cancel;
 import io.viewq.protocol.wire.Claim;
+import io.viewq.protocol.wire.Claims;
 import io.viewq.protocol.wire.Complete;
+import io.viewq.protocol.wire.Configure;
 import io.viewq.protocol.wire.Release;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Update;
@@ -39,6 +41,9 @@ public final class VerbTally {
           "Release where DEAD",
           "Release where OVERDUE");
 
+  public static final List<String> OF_SHARED_LOCKS =
+      List.of("Configure lock", "Claim of several locks", "Complete next of several locks");
+
   private final Set<String> successful = ConcurrentHashMap.newKeySet();
 
   /** A claim or a bulk operation succeeds only if it finds a task. */
@@ -47,10 +52,11 @@ public final class VerbTally {
       return;
     }
     switch (command) {
-      case Claim.Builder _ -> note("Claim", reply.getClaims().getTasksCount());
+      case Claim.Builder _ -> note("Claim", reply.getClaims());
+      case Configure.Builder it when it.hasLock() -> note("Configure lock", 1);
       case Complete.Builder it -> {
         note(it.getTasksCount() > 0 ? "Complete many" : "Complete", 1);
-        note("Complete next", reply.getCompleted().getNext().getTasksCount());
+        note("Complete next", reply.getCompleted().getNext());
       }
       case Cancel.Builder it when it.hasWhere() ->
           note("Cancel where", reply.getRecalled().getCancelled());
@@ -59,6 +65,13 @@ public final class VerbTally {
           note("Release where " + it.getState().name(), reply.getReleased());
       default -> note(command.getDefaultInstanceForType().getClass().getSimpleName(), 1);
     }
+  }
+
+  private void note(String verb, Claims claims) {
+    note(verb, claims.getTasksCount());
+    note(
+        verb + " of several locks",
+        claims.getTasksList().stream().filter(it -> it.getLocksCount() > 1).count());
   }
 
   private void note(String verb, long tasks) {
