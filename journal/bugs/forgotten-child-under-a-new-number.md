@@ -15,6 +15,6 @@ In two of four histories it was deleted as a replica that had left, though it he
 | Hold the entry back until then | A site that is cut off just then would stall the whole parent |
 | Fence the node | A fence is judged by maps, and this node has none with the split |
 
-**What is left** is among the [known issues](../../docs/reference/known-issues.md): a parent that is recovered from that very node has a split that no map knows.
+A parent that goes on from that very node has [a split that no map knows](../decisions/splits-that-no-map-knows.md), so the child is now kept until that is settled.
 
 **Test.** `UnrecordedForkScenariosTest`.

@@ -1,73 +1,239 @@
 package io.viewq.node.host;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.viewq.cluster.config.ClusterConfig;
+import io.viewq.cluster.topology.ForgottenSplits;
+import io.viewq.cluster.topology.MapChange;
 import io.viewq.cluster.topology.Topology;
+import io.viewq.group.Restore;
 import io.viewq.group.Snapshot;
+import io.viewq.group.Status;
 import io.viewq.rows.Store;
 import io.viewq.state.zones.ZonesRow;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps the child of a forgotten split from running as another group. A replica forks when its log
- * says so, which may be before this node's map does. So no map here may show that the node has what
- * a recovered directory lacks, and no fence stops it. Its methods are for the ordering thread.
- *
- * @param putBack hears of a group that could not be set aside, and is to be judged again
+ * This node's part in {@link ForgottenSplits}. It reports them, and looks after their children's
+ * stores, whose numbers a recovered directory may give to other groups. Such a store never runs as
+ * another group. It moves to the number that the directory gives its split, or is set aside if its
+ * parent goes on without that. Its methods are for the ordering thread, unless they say otherwise.
  */
-record ForgottenForks(HostContext node, RunningReplicas running, IntConsumer putBack) {
+final class ForgottenForks {
   private static final Logger LOG = LoggerFactory.getLogger(ForgottenForks.class);
 
   private static final int RETRY_MILLIS = 10_000;
 
+  /** No map has a group with this number or a higher one. */
+  private static final int FIRST_SPARE_NUMBER = ClusterConfig.MAX_GROUPS + 1;
+
+  private final HostContext node;
+  private final RunningReplicas running;
+  private final IntConsumer onStored;
+
+  /** The version of the split of each fork that is not under its own number, by where it is. */
+  private final Map<Integer, Long> misplaced = new HashMap<>();
+
+  /** By parent, what was last logged about its forgotten split. */
+  private final Map<Integer, String> logged = new HashMap<>();
+
+  /** {@code onStored} hears of each store that is to be judged, for the first time or again. */
+  ForgottenForks(HostContext node, RunningReplicas running, IntConsumer onStored) {
+    this.node = node;
+    this.running = running;
+    this.onStored = onStored;
+  }
+
+  /** Returns where a fork waits while another group has its number. For any thread. */
+  static int spareNumberFor(int group) {
+    return FIRST_SPARE_NUMBER + group;
+  }
+
+  /** The sequencer speaks for its group, again and again until the map has the split. */
+  void report(HostedGroup parent) {
+    Topology map = node.directory().map();
+    Optional<MapChange.Forked> report = parent.forgottenSplitIn(map);
+    if (report.isEmpty() || parent.status().role() != Status.Role.SEQUENCER) {
+      logged.remove(parent.number());
+      return;
+    }
+    String next =
+        ForgottenSplits.obstacle(map, report.get())
+            .map(obstacle -> "It cannot come back yet, since " + obstacle)
+            .orElse("It comes back once the directory answers, and then needs 'viewq recover'");
+    if (!next.equals(logged.put(parent.number(), next))) {
+      LOG.error(
+          "group {} has given zones to a group that the directory has forgotten. {}",
+          parent.number(),
+          next);
+    }
+    node.directory().report(report.get());
+  }
+
   /**
-   * Takes a stored group that has not started. If the map has given its number to another, this
-   * begins to set it aside and returns true. Until then it stays, since its split may be adopted.
+   * Takes the stored groups that have not started. It removes those that it begins to move or to
+   * set aside.
    */
-  boolean setAsideIfDisplaced(int group, Topology map) {
-    if (!map.hasGroup(group) || group <= map.directory()) {
+  void sortOut(Set<Integer> stored, Topology map) {
+    if (map.directoryEra() > 0) {
+      stored.removeIf(group -> group > map.directory() && beginsToLeave(group, map));
+    }
+  }
+
+  /** Whether that number is not the one that the map has for its store, or its store is coming. */
+  boolean holdsBack(int group, Topology map) {
+    return misplaced.containsKey(group)
+        || misplaced.values().stream()
+            .anyMatch(version -> ForgottenSplits.childOf(map, version).equals(Optional.of(group)));
+  }
+
+  private boolean beginsToLeave(int group, Topology map) {
+    if (running.isReserved(group)) {
       return false;
     }
+    misplaced.remove(group);
     Store store = node.storage().store(group);
     // A child that has run did so by a map that had its split.
     long made = store.checkpoint().index() == 1 ? ZonesRow.splitThatMade(store) : 0;
     if (made == 0
         || made > map.version()
-        || map.splitOf(group).filter(split -> split.version() == made).isPresent()
-        || !running.reserve(group)) {
+        || map.splitOf(group).filter(split -> split.version() == made).isPresent()) {
       return false;
     }
-    Snapshot rows = store.snapshot();
-    var _ =
-        node.storage()
-            .setAside(group, copy -> rows.copyTo(copy.restore(rows.checkpoint())), List.of())
-            .whenCompleteAsync(
-                (place, failure) -> {
-                  rows.close();
-                  if (failure == null) {
-                    drop(group, place);
-                  } else {
-                    tryLater(group, failure);
-                  }
-                },
-                node.threads().ordering());
+    misplaced.put(group, made);
+    boolean isInTheWay = map.hasGroup(group);
+    Optional<Integer> own = ForgottenSplits.childOf(map, made);
+    if (own.isPresent() && beginsMove(group, own.get())) {
+      return true;
+    }
+    boolean mayBeWanted =
+        own.isPresent()
+            ? !hasOtherStore(own.get(), made)
+            : ZonesRow.parentOf(store).filter(it -> mayGoOnWith(made, it, map)).isPresent();
+    if (mayBeWanted) {
+      return isInTheWay && (beginsMove(group, spareNumberFor(group)) || beginsToSetAside(group));
+    }
+    // One that is in nobody's way stays, since a map that has its split may yet be adopted.
+    return (isInTheWay || own.isPresent() || group >= FIRST_SPARE_NUMBER)
+        && beginsToSetAside(group);
+  }
+
+  private boolean hasOtherStore(int child, long split) {
+    return running.isReserved(child)
+        ? running.group(child) != null
+        : ZonesRow.splitThatMade(node.storage().store(child)) == split;
+  }
+
+  /** Whether the parent may yet serve with a history that has the split. */
+  private boolean mayGoOnWith(long split, int parent, Topology map) {
+    HostedGroup replica = running.group(parent);
+    return replica == null
+        ? map.replicasOf(parent).contains(node.self())
+        : !replica.status().ready() || replica.hasMade(split);
+  }
+
+  /** A crash may leave both stores. The old one is then set aside. */
+  private boolean beginsMove(int from, int to) {
+    if (!running.reserve(to)) {
+      return false;
+    }
+    Store target = node.storage().store(to);
+    if (target.checkpoint().index() > 0 || !running.reserve(from)) {
+      running.release(to);
+      return false;
+    }
+    Snapshot rows = node.storage().store(from).snapshot();
+    Restore copy = target.restore(rows.checkpoint());
+    CompletableFuture<Void> written = new CompletableFuture<>();
+    writeRest(rows, copy, written);
+    whenSaved(
+        from,
+        rows,
+        written
+            .thenCompose(_ -> copy.commit())
+            .thenComposeAsync(_ -> node.storage().flushStores(), node.threads().ordering())
+            .whenCompleteAsync((_, _) -> running.release(to), node.threads().ordering()),
+        _ -> {
+          LOG.warn("the forgotten group {} is now stored here as group {}", from, to);
+          onStored.accept(to);
+        });
     return true;
   }
 
-  private void drop(int group, String place) {
-    LOG.error(
-        "this node had a group {} from a split that the directory has forgotten, and another group"
-            + " now has that number. Its tasks may be nowhere else, so it is set aside in {}",
+  private void writeRest(Snapshot rows, Restore copy, CompletableFuture<Void> written) {
+    var _ =
+        rows.next()
+            .thenCompose(
+                chunk ->
+                    chunk.isEmpty()
+                        ? completedFuture(false)
+                        : copy.write(chunk.get()).thenApply(_ -> true))
+            .whenCompleteAsync(
+                (hasMore, failure) -> {
+                  if (failure != null) {
+                    copy.abandon();
+                    written.completeExceptionally(failure);
+                  } else if (hasMore) {
+                    writeRest(rows, copy, written);
+                  } else {
+                    written.complete(null);
+                  }
+                },
+                node.threads().ordering());
+  }
+
+  private boolean beginsToSetAside(int group) {
+    if (!running.reserve(group)) {
+      return false;
+    }
+    misplaced.remove(group);
+    Snapshot rows = node.storage().store(group).snapshot();
+    int first = group % FIRST_SPARE_NUMBER;
+    whenSaved(
         group,
-        place);
-    running.delete(group);
+        rows,
+        node.storage()
+            .setAside(first, copy -> rows.copyTo(copy.restore(rows.checkpoint())), List.of()),
+        place ->
+            LOG.error(
+                "this node had a group {} from a split that the directory has forgotten, and its zones"
+                    + " go on without it. Its tasks may be nowhere else, so it is set aside in {}",
+                first,
+                place));
+    return true;
+  }
+
+  /** Deletes the group's store once its rows are durable elsewhere. */
+  private <T> void whenSaved(
+      int group, Snapshot rows, CompletableFuture<T> saved, Consumer<T> then) {
+    var _ =
+        saved.whenCompleteAsync(
+            (result, failure) -> {
+              rows.close();
+              if (failure == null) {
+                misplaced.remove(group);
+                running.delete(group);
+                then.accept(result);
+              } else {
+                tryLater(group, failure);
+              }
+            },
+            node.threads().ordering());
   }
 
   private void tryLater(int group, Throwable failure) {
     LOG.error(
-        "group {} cannot run here until a forgotten group of that number is set aside: {}",
+        "the forgotten group {} cannot be copied just now, and keeps any other of that number from running here: {}",
         group,
         Objects.requireNonNullElse(failure.getCause(), failure).getMessage());
     node.threads()
@@ -76,7 +242,7 @@ record ForgottenForks(HostContext node, RunningReplicas running, IntConsumer put
             RETRY_MILLIS,
             () -> {
               running.release(group);
-              putBack.accept(group);
+              onStored.accept(group);
             });
   }
 }

@@ -1,6 +1,8 @@
 package io.viewq.node.host;
 
+import io.viewq.cluster.topology.ForgottenSplits;
 import io.viewq.cluster.topology.GroupSplit;
+import io.viewq.cluster.topology.MapChange;
 import io.viewq.cluster.topology.Placement;
 import io.viewq.cluster.topology.Topology;
 import io.viewq.cluster.topology.ZoneSets;
@@ -165,6 +167,19 @@ public final class HostedGroup {
   /** Whether the replica's state is from after that split of its group. */
   boolean hasPassed(GroupSplit split) {
     return zones.owned().has(split.version());
+  }
+
+  /** Whether its state has the very split with that version. */
+  boolean hasMade(long splitVersion) {
+    return zones.owned().splits().stream().anyMatch(split -> split.version() == splitVersion);
+  }
+
+  /** Returns the report of a split that its state has, and the map lacks. */
+  Optional<MapChange.Forked> forgottenSplitIn(Topology map) {
+    return delivered
+        .view()
+        .flatMap(
+            view -> ForgottenSplits.reportOn(map, number(), view.epoch().era(), zones.owned()));
   }
 
   ViewLog views() {

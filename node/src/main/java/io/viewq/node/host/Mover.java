@@ -116,6 +116,7 @@ final class Mover {
     }
     fencing.check(map);
     running.splitter().check(map);
+    running.groups().forEach(forgottenForks::report);
     loans.endUnasked();
     Set<NodeId> peers = new TreeSet<>();
     for (ReplicaHost host : List.copyOf(ordering.replicas())) {
@@ -155,7 +156,7 @@ final class Mover {
 
   /** Starts the stored groups and those assigned ones, each parent before its children. */
   private void start(Predicate<Integer> isWanted) {
-    stored.removeIf(group -> forgottenForks.setAsideIfDisplaced(group, map));
+    forgottenForks.sortOut(stored, map);
     Set<Integer> due = new TreeSet<>(stored);
     due.removeIf(group -> !map.hasGroup(group));
     // Until a split is decided, the map only guesses where its child will be.
@@ -165,6 +166,7 @@ final class Mover {
         due.add(group);
       }
     }
+    due.removeIf(group -> forgottenForks.holdsBack(group, map));
     running.start(
         List.copyOf(due),
         map,

@@ -90,6 +90,7 @@ final class Splitter {
       } else if (parent.replica().peek().logEnd().isPresent()
           && node.storage().forks().prepare(split.parent(), split.child())
           && parent.status().ready()
+          && parent.forgottenSplitIn(map).isEmpty() // That one must come back first.
           && writingBack.add(split.child())) {
         writeBack(parent, split);
       }
@@ -231,6 +232,11 @@ final class Splitter {
    * replays an old log may find that the child is here already, or has left.
    */
   void fork(int parent, int child, Checkpoint at, Consumer<Changes> differences) {
+    if (isAnothersNumber(node.directory().map(), parent, child)) {
+      create(
+          parent, ForgottenForks.spareNumberFor(child), Split.checkpointOfChild(at), differences);
+      return;
+    }
     if (hasLeft(node.directory().map(), child)) {
       return;
     }
@@ -281,6 +287,13 @@ final class Splitter {
     forking.remove(child);
     forkingBackups.remove(child);
     onForked.accept(child);
+  }
+
+  /** Whether a recovered directory has forgotten the split, and given the number out again. */
+  private static boolean isAnothersNumber(Topology map, int parent, int child) {
+    return map.directoryEra() > 0
+        && map.hasGroup(child)
+        && map.splitOf(child).filter(split -> split.parent() == parent).isEmpty();
   }
 
   private boolean hasLeft(Topology map, int child) {

@@ -2,7 +2,7 @@ package io.viewq.simulator.directory;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.viewq.protocol.testing.KnownIssue;
+import io.viewq.api.backend.Backend.ReplicaState;
 import io.viewq.simulator.cluster.Node;
 import io.viewq.simulator.cluster.NodeFiles;
 import io.viewq.simulator.core.Trace;
@@ -12,6 +12,7 @@ import io.viewq.simulator.directory.SingleOwnerChecker.Written;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -21,7 +22,10 @@ import org.junit.jupiter.params.provider.CsvSource;
  */
 final class UnrecordedForkScenariosTest {
   private static final int SETTLE_MILLIS = 60_000;
+  private static final int SHARED = 0;
+  private static final int PARENT = 2;
   private static final int CHILD = 3;
+  private static final String SET_ASIDE = "a split that the directory has forgotten";
 
   private final List<String> log = new ArrayList<>();
   private final DirectoryStory story =
@@ -32,6 +36,7 @@ final class UnrecordedForkScenariosTest {
           3);
   private final Machines machines = story.machines;
   private final Operator operator = story.operator;
+  private Written lastBeforeTheSplit;
 
   @ParameterizedTest
   @CsvSource({"false, dock", "false, east-dock", "true, dock", "true, east-dock"})
@@ -48,26 +53,119 @@ final class UnrecordedForkScenariosTest {
     assertThat(operator.map().zones().groupOf(movedLater)).isEqualTo(CHILD);
     assertThat(operator.replicasOf(CHILD)).hasSize(3).allMatch(it -> it.status().ready());
     assertThat(story.isServed(task)).isTrue();
-    assertThat(log).anyMatch(line -> line.contains("a split that the directory has forgotten"));
+    assertThat(log).anyMatch(line -> line.contains(SET_ASIDE));
     story.finish();
   }
 
   @ParameterizedTest
   @CsvSource({"false", "true"})
-  @KnownIssue("the parent has made a split that no map knows")
-  void aParentThatIsRecoveredFromThatNodeLeavesTheMovedZoneWithoutAGroup(
+  void aParentThatIsRecoveredFromThatNodeBringsTheMovedZoneBackWithItsTasks(
       boolean knowsOfTheCopying) {
     loseTheSplit(knowsOfTheCopying);
+    leaveTheParentOnlyThatDisk();
+
+    recoverParentAndChild();
+
+    assertThat(operator.map().zones().groupOf("east-dock")).isEqualTo(CHILD);
+    story.finish();
+  }
+
+  @Test
+  void soDoesAParentThatNeedsNoRecovery() {
+    loseTheSplit(false);
+
     startLaggingNode();
+
+    recoverChild();
+    story.finish();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false", "true"})
+  void soItDoesAfterAnotherGroupHasTakenTheNumber(boolean restarts) {
+    loseTheSplit(false);
+    leaveTheParentOnlyThatDisk();
+    Written other = awaitTaskIn("dock");
+    giveTheNumberToAnother();
+    if (restarts) {
+      machine(6).crash();
+      startLaggingNode();
+    }
+
+    recoverParentAndChild();
+
+    assertThat(operator.map().zones().groupOf("east-dock")).isEqualTo(CHILD + 1);
+    assertThat(operator.replicasOf(CHILD)).hasSize(3).allMatch(it -> it.status().ready());
+    assertThat(story.isServed(other)).isTrue();
+    story.finish();
+  }
+
+  @Test
+  void soItDoesAfterTheOperatorHasAskedForAnotherSplitOfTheParent() {
+    loseTheSplit(false);
+    leaveTheParentOnlyThatDisk();
+    assertThat(operator.halve(PARENT, 1)).isTrue();
+    machines.runFor(5_000);
+
+    recoverParentAndChild();
+
+    assertThat(operator.map().splits()).singleElement().matches(it -> !it.zones().isEmpty());
+    story.finish();
+  }
+
+  @Test
+  void aStoreThatTheParentGoesOnWithoutIsSetAsideAfterItsWait() {
+    loseTheSplit(false);
+    leaveTheParentOnlyThatDisk();
+    giveTheNumberToAnother();
+    machine(6).crash();
+    machines.runFor(15_000);
+    assertThat(log).noneMatch(line -> line.contains(SET_ASIDE));
+
     story.recoverGroups();
+    startLaggingNode();
 
-    story.owners.resume();
-    machines.runFor(30_000);
+    assertThat(log).anyMatch(line -> line.contains(SET_ASIDE));
+    assertThat(operator.map().zones().groupOf("east-dock")).isEqualTo(PARENT);
+    story.finish();
+  }
 
-    assertThat(story.owners.lastTasks())
-        .map(Written::zone)
-        .contains("dock")
-        .doesNotContain("east-dock");
+  private void leaveTheParentOnlyThatDisk() {
+    for (Node other : List.of(machine(4), machine(5))) {
+      other.wipe();
+      other.start();
+    }
+    startLaggingNode();
+    assertThat(operator.recoverGroup(SHARED)).isTrue();
+    operator.resume();
+    assertThat(operator.replicasOf(PARENT)).noneMatch(it -> it.status().ready());
+  }
+
+  private void giveTheNumberToAnother() {
+    assertThat(operator.move("dock", "")).isTrue();
+    assertThat(operator.awaitSettled(SETTLE_MILLIS)).isTrue();
+    assertThat(operator.map().zones().groupOf("dock")).isEqualTo(CHILD);
+  }
+
+  private void recoverParentAndChild() {
+    assertThat(operator.recoverGroup(PARENT)).isTrue();
+    machines.runFor(10_000);
+    recoverChild();
+  }
+
+  /** It may have served on the lost disks, so it needs the operator's word. */
+  private void recoverChild() {
+    int child = operator.map().zones().groupOf("east-dock");
+    assertThat(child).isNotEqualTo(PARENT);
+    assertThat(operator.replicasOf(child)).hasSize(3).noneMatch(it -> it.status().ready());
+
+    assertThat(operator.recoverGroup(child)).isTrue();
+
+    machines.runFor(5_000);
+    assertThat(operator.replicasOf(child)).allMatch(ReplicaState::isQuarantined);
+    assertThat(operator.map().group(child).era()).isGreaterThan(operator.map().group(PARENT).era());
+    assertThat(story.isServed(lastBeforeTheSplit)).isTrue();
+    operator.resume();
   }
 
   private void loseTheSplit(boolean knowsOfTheCopying) {
@@ -76,6 +174,8 @@ final class UnrecordedForkScenariosTest {
     List<Node> others = List.of(machine(4), machine(5));
     List<Node.Image> disks = others.stream().map(Node::image).toList();
     List<NodeFiles> files = others.stream().map(Node::files).toList();
+    machines.runFor(2_000);
+    lastBeforeTheSplit = awaitTaskIn("east-dock"); // The old disks lack it.
     Node lagging = machine(6);
     if (knowsOfTheCopying) {
       machines.world.scheduler().afterMillis(1, () -> cutOnceItKnows(lagging));
