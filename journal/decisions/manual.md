@@ -39,7 +39,7 @@ It also allowed the temporary cluster any number of nodes, but `init` refuses th
 
 ## The second cut, for 0.5.0
 
-A release later the manual was back at 52,250 words, in 41 pages of one folder. It was parted into a guide, operating, reference and internals. The five pages on connecting a program stayed beside the index, since programs take their examples from three of them.
+A release later the manual was back at 52,250 words, in one folder. It was parted into a guide, operating, reference and internals. The five pages on connecting a program stayed beside the index, since programs take their examples from three of them.
 
 | change | where the facts are now |
 |---|---|
