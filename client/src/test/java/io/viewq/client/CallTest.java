@@ -21,6 +21,7 @@ import io.viewq.protocol.wire.Request;
 import io.viewq.protocol.wire.Resolved;
 import io.viewq.protocol.wire.TaskState;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -126,6 +127,25 @@ class CallTest extends ScriptedTest {
 
     cluster.close();
     assertThatThrownBy(session.zone().queues()::run).isInstanceOf(NoAnswerException.class);
+  }
+
+  @Test
+  void closingDuringTheFirstLookUpFailsTheCallsOfAllClientsOnThoseThreads() throws Exception {
+    cluster.node(1).silent = true;
+    List<CompletableFuture<?>> calls = new ArrayList<>();
+    for (int i = 0; i < 6; i++) {
+      ViewqClient client = cluster.client().maxPending(Integer.MAX_VALUE).build();
+      calls.add(client.zone("dock").queues().deadline(Duration.ofHours(1)).start());
+    }
+    while (cluster.node(1).connections() < calls.size()) {
+      Thread.sleep(1);
+    }
+
+    cluster.close();
+
+    for (CompletableFuture<?> call : calls) {
+      assertThatThrownBy(call::get).hasCauseInstanceOf(NoAnswerException.class);
+    }
   }
 
   @Test

@@ -86,7 +86,7 @@ final class Courier implements Link.Listener {
     router.close();
     alarm.cancel();
     for (Exchange exchange : pending.values()) {
-      onFinished.run();
+      freeRoomOf(exchange);
       exchange.reportNoAnswer(CLOSED);
     }
     pending.clear();
@@ -379,16 +379,20 @@ final class Courier implements Link.Listener {
   private void finish(Exchange exchange) {
     pending.remove(exchange.number());
     exchange.countOn(null);
-    if (exchange.equals(lookUp)) {
-      lookUp = null; // It is the client's own, and took no room from callers.
-    } else {
-      onFinished.run();
-    }
+    freeRoomOf(exchange);
     Exchange successor = order.remove(exchange);
     if (successor != null && successor.state == State.HELD) {
       sender.send(successor);
     } else if (successor != null && successor.state == State.EXPIRED) {
       alarm.ringNow();
+    }
+  }
+
+  private void freeRoomOf(Exchange exchange) {
+    if (exchange.equals(lookUp)) {
+      lookUp = null; // It is the client's own, and took no room from callers.
+    } else {
+      onFinished.run();
     }
   }
 
