@@ -34,6 +34,7 @@ Start with [the flush](decisions/flush-and-primary-partition.md), [operation IDs
 ### Replication and failover
 
 - [A claim that may wait owes a receipt](decisions/long-polls-owe-an-answer.md)
+- [A node that keeps stalling](decisions/starved-nodes.md)
 - [A node's return, and its first flush](decisions/quiet-return.md)
 - [A quick start when all nodes restart](decisions/quick-start.md)
 - [Cheap dials, and a standby for every client](decisions/standbys.md)

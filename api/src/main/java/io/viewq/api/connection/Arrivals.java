@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.netty.util.concurrent.EventExecutor;
+import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
 import java.util.concurrent.RejectedExecutionException;
@@ -24,19 +25,33 @@ final class Arrivals {
   private final EventExecutor thread;
   private final SequencedSet<Runnable> waiting = new LinkedHashSet<>();
   private boolean isDue;
+  private long busySinceNanos;
 
   Arrivals(EventExecutor thread) {
     this.thread = thread;
   }
 
   void addFirst(Runnable step) {
+    noteArrival();
     waiting.addFirst(step);
     continueInNextPass();
   }
 
   void addLast(Runnable step) {
+    noteArrival();
     waiting.addLast(step);
     continueInNextPass();
+  }
+
+  private void noteArrival() {
+    if (waiting.isEmpty()) {
+      busySinceNanos = System.nanoTime();
+    }
+  }
+
+  /** Whether steps have been waiting, without a break, for that long. */
+  boolean hasBeenBusyFor(Duration time) {
+    return !waiting.isEmpty() && System.nanoTime() - busySinceNanos >= time.toNanos();
   }
 
   void remove(Runnable step) {

@@ -264,14 +264,14 @@ public final class HttpConnection extends ClientConnection {
       return;
     }
     Executor elsewhere = tokenChecks;
-    tokenChecks = null;
-    if (elsewhere == null) {
+    String token = elsewhere == null ? "" : HttpApi.tokenOf(received);
+    if (elsewhere == null || token.isEmpty()) {
       route(received);
       return;
     }
     // A signature costs more than a request, and a stampede brings thousands.
+    tokenChecks = null;
     awaitingCheck = received;
-    String token = HttpApi.tokenOf(received);
     String zone = HttpApi.zoneIfHolders(received.head());
     Runnable endWatch = zone == null ? () -> {} : loop().intake().watchUndecoded(zone);
     var _ =

@@ -19,14 +19,19 @@ final class DialPace {
   /** Meanwhile each open connection gets this long, since a node listens before it serves. */
   private static final long PAUSE_MILLIS = 5_000;
 
-  /** Between dials while all nodes refuse, so that a client finds their return in half a second. */
-  private static final long LEAST_GAP_MILLIS = 250;
+  /** A fleet's handshakes all begin within a second, and must not all be repeated together. */
+  private static final long PAUSE_SPREAD_MILLIS = 4_000;
 
-  private static final long LONGEST_GAP_MILLIS = 400;
+  /** Between rounds of dials while all nodes refuse. It grows to a third of the outage so far. */
+  private static final long LEAST_GAP_MILLIS = 400;
+
+  private static final long LONGEST_GAP_MILLIS = 1_000;
 
   private final List<Link> seeds;
   private long returningUntil = Long.MIN_VALUE;
   private boolean awaitsFirstAnswer;
+  private long downSince;
+  private long handshakePauseMillis;
   private long nextDialAt;
   private boolean isSequencersTurn;
 
@@ -47,7 +52,12 @@ final class DialPace {
         && replicas.stream().anyMatch(Link::wasReached)
         && seeds.stream().noneMatch(Link::isEstablished)) {
       returningUntil = EventLoop.now() + RETURN_MILLIS;
-      awaitsFirstAnswer = true;
+      if (!awaitsFirstAnswer) {
+        awaitsFirstAnswer = true;
+        downSince = EventLoop.now();
+        handshakePauseMillis =
+            PAUSE_MILLIS + ThreadLocalRandom.current().nextLong(PAUSE_SPREAD_MILLIS);
+      }
     }
     return EventLoop.now() < returningUntil;
   }
@@ -66,9 +76,21 @@ final class DialPace {
         || (millisUntilDial() == 0 && open.stream().allMatch(link -> link.openedAt() <= openedBy));
   }
 
-  /** Whether all were down, and none has served this client since. */
-  boolean awaitsFirstAnswer() {
-    return awaitsFirstAnswer;
+  /** Like {@link #areReturning}, as far as that has already been found. */
+  boolean wereReturning() {
+    return EventLoop.now() < returningUntil;
+  }
+
+  /**
+   * Returns until when a returning node's silence is put down to the crowd, given that it has the
+   * client's only connection. How long it took to greet the client shows how large that crowd is.
+   */
+  long patientUntil(Link only) {
+    long now = EventLoop.now();
+    long silentSince = now - Math.max(0, only.owedMillis());
+    return only.isEstablished()
+        ? silentSince + Math.min(PAUSE_MILLIS, only.greetingMillis())
+        : silentSince + handshakePauseMillis;
   }
 
   long millisUntilDial() {
@@ -76,18 +98,23 @@ final class DialPace {
   }
 
   /**
-   * Returns the node to dial now. Until one has answered after all were down, that is the sequencer
-   * every second time, since a client that begins there needs no second handshake to reach it.
+   * Returns the node to dial now. Until one has answered after all were down, each round tries the
+   * sequencer, and one other node only if that refuses. A client that begins at its sequencer can
+   * resume its TLS session there, and needs no second handshake.
    */
   @Nullable Link choose(@Nullable Link sequencer, @Nullable Link nextInTurn) {
     if (!awaitsFirstAnswer) {
       return nextInTurn;
     }
-    nextDialAt =
-        EventLoop.now()
-            + ThreadLocalRandom.current().nextLong(LEAST_GAP_MILLIS, LONGEST_GAP_MILLIS);
-    isSequencersTurn = !isSequencersTurn;
-    return isSequencersTurn && sequencer != null && sequencer.isDown() ? sequencer : nextInTurn;
+    isSequencersTurn = !isSequencersTurn && sequencer != null && sequencer.isDown();
+    if (isSequencersTurn) {
+      return sequencer;
+    }
+    long now = EventLoop.now();
+    long gapMillis =
+        Math.max(LEAST_GAP_MILLIS, Math.min(LONGEST_GAP_MILLIS, (now - downSince) / 3));
+    nextDialAt = now + ThreadLocalRandom.current().nextLong(gapMillis / 2, gapMillis);
+    return nextInTurn;
   }
 
   /** A node spends nothing on a waiting handshake whose client has hung up. */

@@ -90,6 +90,7 @@ final class Link implements Connection.Listener {
   // 0 until the node on the present connection has said it.
   private int nodeNumber;
   private long openedAt;
+  private long greetingMillis;
   // The latest exchange when the present connection was opened, and when the last rejected one was.
   private long exchangeAtOpening;
   private long exchangeAtRejectedOpening;
@@ -173,6 +174,11 @@ final class Link implements Connection.Listener {
 
   long openedAt() {
     return openedAt;
+  }
+
+  /** Returns how long the node took to answer on the present connection, once it has. */
+  long greetingMillis() {
+    return greetingMillis;
   }
 
   /** Returns when the node was last found not to be running. */
@@ -538,6 +544,7 @@ final class Link implements Connection.Listener {
     nodeNumber = reply.hasCluster() ? reply.getCluster().getNode() : nodeNumber;
     if (!greeted) {
       greeted = true;
+      greetingMillis = loop.polledAt() - openedAt;
       wasReached = true;
       isForeign = false;
       setbacks.onAnswer();

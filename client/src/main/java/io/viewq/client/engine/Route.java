@@ -194,9 +194,14 @@ final class Route {
     return pace.allowsAnother(replicas, reachableOpenLinks().collect(Collectors.toList()));
   }
 
-  /** Whether all nodes were down, and none has served this client since. */
-  boolean awaitsReturn() {
-    return pace.awaitsFirstAnswer();
+  /** Returns until when a late answer is no reason to turn to another node, after all were down. */
+  long patientUntil() {
+    Link only = pace.wereReturning() ? first(Link::isOpen) : null;
+    return only != null
+            && only.isConnected()
+            && first(it -> it.isOpen() && !it.equals(only)) == null
+        ? pace.patientUntil(only)
+        : Long.MIN_VALUE;
   }
 
   /** Returns how long it is at least until {@link #mayDial}. */

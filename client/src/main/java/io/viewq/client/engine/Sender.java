@@ -32,6 +32,8 @@ final class Sender {
   private static final long BLOCKED_PAUSE_MILLIS = 25;
   private static final long LONGEST_BLOCKED_PAUSE_MILLIS = 250;
   private static final int BLOCKED_PAUSE_DIVISOR = 12;
+  // Between pings to a node that a whole fleet is returning to.
+  private static final long CROWDED_PAUSE_MILLIS = 1_000;
   // A large answer is made before its first byte shows, and a second would be as large.
   private static final long MILLIS_PER_TASK = 1;
   // How fast an upload is taken to be where buffers hide its progress.
@@ -177,6 +179,12 @@ final class Sender {
   }
 
   private void hedgeIfLate(Exchange exchange, Copy copy) {
+    long patientUntil = copy.route.patientUntil();
+    if (loop.polledAt() < patientUntil) {
+      copy.link.watch(CROWDED_PAUSE_MILLIS);
+      alarm.ringBy(Math.min(patientUntil, loop.polledAt() + CROWDED_PAUSE_MILLIS));
+      return;
+    }
     long patience =
         (hedgeDelay.millis() << Math.min(exchange.hedges, MAX_DOUBLINGS))
             + copy.bytes / UPLOAD_BYTES_PER_MILLI;
@@ -252,9 +260,6 @@ final class Sender {
 
   /** Thousands of clients that all look often would take the cores that their handshakes need. */
   private long blockedPauseMillis(Copy late) {
-    if (late.route.awaitsReturn() && late.link.isConnected()) {
-      return LONGEST_BLOCKED_PAUSE_MILLIS; // That node gets seconds.
-    }
     long lateMillis = loop.polledAt() - late.sentAt - late.waitMillis();
     return Math.max(
         BLOCKED_PAUSE_MILLIS,
@@ -269,6 +274,9 @@ final class Sender {
     int open = route.openLinks();
     if (open == 0 || exchange.isTurnedAway || route.looksBeyond()) {
       return true;
+    }
+    if (loop.polledAt() < route.patientUntil()) {
+      return false;
     }
     long delay = hedgeDelay.millis() << (2 * Math.min(Math.max(0, open - 2), 2));
     long dueAt = exchange.startedAt() + Requests.waitMillis(exchange.request());

@@ -357,6 +357,7 @@ public final class FailureDetector {
 
     void judgeSilence() {
       if (verdict != Verdict.SUSPECTED && awake.since(confirmedAt) > suspicionMillis()) {
+        measured.noteLongSilence();
         suspect(isHeard() ? "stopped hearing " + self : "went silent");
       }
     }

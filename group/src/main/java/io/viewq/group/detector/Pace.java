@@ -8,7 +8,7 @@ public enum Pace {
   GOOD,
   /** It has been silent for some tens of milliseconds, in which others have spoken. */
   LATE,
-  /** For seconds, it has taken much longer to answer than any of the others. */
+  /** For seconds, it has taken much longer to answer than the others. Or it keeps stalling. */
   SLOW,
   /** Its data link lags or loses packets, far more than the others'. Requests wait for that now. */
   BAD_LINK;

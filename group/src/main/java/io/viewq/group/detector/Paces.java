@@ -94,7 +94,7 @@ final class Paces {
       anyHabit.add(silenceMillis, listenedMillis);
       paths.noteLag(lagMillis, listenedMillis);
     }
-    if (wasLate && silenceMillis > 0) {
+    if (wasLate && silenceMillis > 0 && !peer.isSlow()) {
       toleratedMillis = Math.max(toleratedMillis(), silenceMillis + 2 * LONGEST_STEP_MILLIS);
       toleratedUntil = listenedMillis + tolerance.millis(listenedMillis);
       tolerance.prolong(listenedMillis);
@@ -104,6 +104,12 @@ final class Paces {
   void judge(List<PeerHealth> trusted) {
     long limitMillis = limitMillis(trusted);
     paths.judge(trusted, listenedMillis);
+    if (StallJudge.judge(
+        trusted, ownPauses.get(listenedMillis), LEAST_LIMIT_MILLIS, listenedMillis)) {
+      // Those silences were one node's, and no reason to wait longer for the others.
+      toleratedUntil = 0;
+      tolerance.reset();
+    }
     nearestMillis = trusted.isEmpty() ? 0 : Double.MAX_VALUE;
     for (PeerHealth peer : trusted) {
       nearestMillis = Math.min(nearestMillis, peer.delayMillis());

@@ -27,6 +27,12 @@ final class PeerHealth {
   /** A peer gets its groups back within this time of its recovery. */
   private static final long HAND_BACK_MILLIS = 25_000;
 
+  /** A stall that comes this soon after one that cost a peer its roles is no accident. */
+  private static final long PROBATION_MILLIS = 20_000;
+
+  /** Stalls that begin again this soon after a recovery have only paused. */
+  private static final long SPELLS_APART_MILLIS = 60_000;
+
   /** A fault that lasts shows itself at least this often. */
   private static final long LATELY_MILLIS = 100;
 
@@ -44,6 +50,9 @@ final class PeerHealth {
   private long silenceMillis;
   private final RecentMaximum silences = new RecentMaximum(0);
   private boolean isLate;
+  private boolean isSuspectedOfSilence;
+  private long probationEndsAt;
+  private long repeatedStallMillis;
 
   private double delayMillis;
 
@@ -77,9 +86,18 @@ final class PeerHealth {
     return SUSPICION_MILLIS + Math.min(allowanceMillis, LONGEST_ROUND_TRIP_MILLIS);
   }
 
-  /** A silence that ends in a suspicion was a failure, and nothing is learned from it. */
+  /** Says that the coming suspicion is for silence, and not for a death or a stuck thread. */
+  void noteLongSilence() {
+    isSuspectedOfSilence = true;
+  }
+
+  /** A silence that ends in a suspicion was a failure, and no limit is learned from it. */
   void setTrusted(boolean trusted, long now) {
     if (trusted != isTrusted) {
+      if (trusted && isSuspectedOfSilence) {
+        isSuspectedOfSilence = false;
+        noteStall(SUSPICION_MILLIS, /* hasCostRoles= */ true, now);
+      }
       isTrusted = trusted;
       trustedAt = now;
       silenceMillis = 0;
@@ -130,9 +148,34 @@ final class PeerHealth {
     }
     if (isSettled(now)) {
       silences.add(lastMillis, now);
+      noteStall(lastMillis, isLate, now);
     }
     isLate = false;
     return lastMillis;
+  }
+
+  private void noteStall(long millis, boolean hasCostRoles, long now) {
+    if (isSlow || now < probationEndsAt) {
+      repeatedStallMillis = Math.max(repeatedStallMillis, millis);
+    }
+    if (hasCostRoles) {
+      probationEndsAt = now + PROBATION_MILLIS;
+    }
+  }
+
+  /** Returns, once, the length of a stall that has ended while it was slow or on probation. */
+  long takeRepeatedStallMillis() {
+    long millis = repeatedStallMillis;
+    repeatedStallMillis = 0;
+    return millis;
+  }
+
+  /** Makes it slow at once, or keeps it so. */
+  void markStalling(long now) {
+    excessiveAt = now;
+    if (!isSlow) {
+      becomeSlow(recoveredAt > 0 && now - recoveredAt < SPELLS_APART_MILLIS, now);
+    }
   }
 
   /** Takes a tick's reading, and returns the peak of a lag that has just ended, or else 0. */

@@ -329,7 +329,7 @@ public final class Search {
 
   private boolean mightBeCandidate(NodeId node, @Nullable ReplicaReport report, Cut cut) {
     return report == null
-        ? local.suspicions().trusts(node) && local.suspicions().paceOf(node) != Pace.LATE
+        ? local.suspicions().trusts(node) && local.suspicions().paceOf(node) == Pace.GOOD
         : report.willing() && cut.counted().contains(node);
   }
 }

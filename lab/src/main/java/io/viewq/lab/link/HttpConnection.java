@@ -236,10 +236,10 @@ final class HttpConnection {
     late = null;
     current = line;
     node = line.node;
-    seekStandby();
     endAttempt();
     failures = 0;
     Call call = calls.remove();
+    seekStandby(call.authorization());
     if (!calls.isEmpty()) {
       attempt();
     }
@@ -256,19 +256,19 @@ final class HttpConnection {
     return status == 429 || status == 503 || status == 504 || status == 507;
   }
 
-  private void seekStandby() {
+  private void seekStandby(String authorization) {
     if (keepsStandby && standby == null && !isSeekingStandby) {
       isSeekingStandby = true;
       long delayMillis =
           ThreadLocalRandom.current().nextLong(EARLIEST_STANDBY_MILLIS, LATEST_STANDBY_MILLIS);
-      var _ = loop.schedule(this::dialStandby, delayMillis, MILLISECONDS);
+      var _ = loop.schedule(() -> dialStandby(authorization), delayMillis, MILLISECONDS);
     }
   }
 
-  private void dialStandby() {
+  private void dialStandby(String authorization) {
     Line line = new Line((node + 1 + lostStandbys % (nodes.size() - 1)) % nodes.size());
     line.isPinging = true;
-    line.send(Request.get("/live"), "");
+    line.send(Request.get("/live"), authorization);
   }
 
   private void lost(Line line) {

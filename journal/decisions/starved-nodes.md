@@ -1,0 +1,44 @@
+# A node that keeps stalling
+
+Topic: Replication and failover
+
+## Problem
+
+On real machines, one node whose host took a third to a half of its CPU caused about 60 view changes a minute. A stall cost it its 13 groups, they went back 10 to 20 s later, and the next longer stall cost it them again.
+
+The simulator shows it. One node of five stalls for two fifths of the time, and the stalls' lengths are log-normal. Three rules each did what they were made for:
+
+- A late node is good again as soon as it speaks, so nothing kept the groups away.
+- The limit rises to the silence that was wrongly doubted, but a long tail always has a longer one.
+- The average delay of such a node is only about 20 ms, so it was not slow.
+
+Its stalls also raised the limit for *all* peers, for up to 32 minutes, so a real failure of another node was noticed late.
+
+## Design
+
+A peer that has been late, or suspected for silence, is on probation for 20 s. Another stall of over 30 ms in that time makes it slow, and each further one keeps it so, if most nodes have had none half as long (`StallJudge`).
+It has lost its roles by then, so this verdict causes no takeover of its own. If stalls begin again within a minute of a recovery, the next recovery takes four times as long.
+A slow peer teaches no limit, and what its first stalls taught is forgotten.
+
+Takeovers of one group in five simulated minutes, with one seed. A spell is 10 s of stalls in every 40 s.
+
+| nodes that stall | median stall, ms; sigma | before | after |
+|---|---|---|---|
+| 1 | 3; 1 | 1, and the group went back | 1 |
+| 1 | 5; 1 | 3 | 1 |
+| 1 | 10; 1 | 7 | 1 |
+| 1, in spells | 10; 1 | 2 | 3 |
+| 1, in spells | 5; 1.5 | 7 | 2 |
+| 1, in spells | 30; 1.2 | 4 | 2 |
+| 2 | 10; 1 | 3 | 2 |
+| 2, in spells | 20; 1.2 | 16 | 4 |
+| All 5 | 5; 1 | 0 | 0 |
+| All 5 | 10; 1.2 | 1 | 1 |
+| All 5, in spells | 10; 1.2 | 2 | 3 |
+
+## Not chosen
+
+- **A verdict from the habit alone,** such as three stalls in a minute while no other peer has two. Where all nodes stall about once a minute, chance gives one of them that every ten minutes, and it would be a new takeover.
+- **Counting a waking node's stutter.** A node that was frozen once stalls while it catches up. For its first 5 s, only a further suspicion counts.
+
+The first long stall still costs a takeover. Until it ends it looks like a failure, which must be noticed in 60 ms.
