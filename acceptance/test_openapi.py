@@ -343,6 +343,10 @@ class OpenApiTest(unittest.TestCase):
             eventually(lambda: "'current'" in str(self.call("getOverview")))
             self.call("beginBackup", {"sites": True, "copy": True, "stale": True}, group=6)
             self.assertIn("standby_nodes", self.call("getZone", zone="w"))
+            cluster.kill("n2")
+            self.call("changeCluster", {"change": {"action": "promote", "site": "w", "to": "e"}})
+            eventually(lambda: self.call("getStandbys").get("unfenced") == ["w"])
+            eventually(lambda: self.call("getOverview").get("unfenced") == ["w"])
             switch = {"action": "switch_site", "site": "w", "to": "e"}
             self.call("changeCluster", {"change": switch})
             eventually(lambda: "standby_nodes" in self.call("getCluster"))

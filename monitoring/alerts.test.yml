@@ -588,6 +588,20 @@ tests:
               summary: "Zones at a were recovered or restored, and give out no task until 'viewq resume'."
       - { alertname: ViewqQuarantined, eval_time: 8m }
 
+  - name: a site is promoted, and its old nodes confirm the fence later
+    interval: 1m
+    input_series:
+      - { series: 'viewq_unfenced{job="viewq", instance="n4", site="a"}', values: 1x4 0x7 }
+      - { series: 'viewq_unfenced{job="viewq", instance="n4", site="b"}', values: 0x12 }
+    alert_rule_test:
+      - alertname: ViewqUnfenced
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: { job: viewq, site: a, severity: critical }
+            exp_annotations:
+              summary: "The old nodes of a may still give out tasks, since they are not fenced."
+      - { alertname: ViewqUnfenced, eval_time: 8m }
+
   - name: one keeper of a standby stops, and later the other falls behind and is lost
     interval: 1m
     input_series:

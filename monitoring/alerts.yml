@@ -66,6 +66,13 @@ groups:
           summary: >-
             Zones {{ with $labels.site }}at {{ . }} {{ end }}were recovered or restored, and give out no task until 'viewq resume'.
 
+      - alert: ViewqUnfenced
+        expr: group by (job, site) (viewq_unfenced == 1)
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "The old nodes of {{ $labels.site }} may still give out tasks, since they are not fenced."
+
       - alert: ViewqReplicaStopped
         expr: viewq_group_stopped == 1
         labels: { severity: critical }

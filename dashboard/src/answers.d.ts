@@ -17,6 +17,7 @@ interface Overview {
   directory: GroupHealth;
   sites?: Site[];
   standbys?: StandbyHealth[];
+  unfenced?: string[];
   events: ViewEvent[];
 }
 
@@ -26,10 +27,20 @@ interface Site {
   groups: number[];
 }
 
-type StandbyState = "unknown" | "stopped" | "copying" | "behind" | "current";
+type StandbyState =
+  | "unfenced"
+  | "vouched"
+  | "fenced"
+  | "switching"
+  | "unknown"
+  | "stopped"
+  | "copying"
+  | "behind"
+  | "current";
 
 interface StandbyHealth {
   site: string;
+  serves_at: string;
   host: string;
   state: StandbyState;
   lag_ms?: number;

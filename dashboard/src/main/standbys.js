@@ -4,17 +4,38 @@ import { badge, byId, el, show, table } from "./dom.js";
 import { duration } from "./format.js";
 
 /** @type {Record<StandbyState, import("./dom.js").Tone>} */
-const TONES = { current: "good", copying: "fair", behind: "poor", stopped: "bad", unknown: "bad" };
+const TONES = {
+  current: "good",
+  copying: "fair",
+  switching: "fair",
+  behind: "poor",
+  fenced: "poor",
+  vouched: "poor",
+  stopped: "bad",
+  unknown: "bad",
+  unfenced: "bad",
+};
+
+/** The states in which the old side keeps its data, and copies nothing. */
+const PROMOTED = ["unfenced", "vouched", "fenced"];
 
 /** @type {import("./dom.js").Column<StandbyHealth>[]} */
 const COLUMNS = [
-  { title: "Site", cell: ({ site, host }) => [el("b", {}, site), ` at ${host}`] },
+  {
+    title: "Site",
+    cell: ({ site, serves_at, host }) => [
+      el("b", {}, site),
+      ` at ${host}`,
+      serves_at === site ? "" : `, serving at ${serves_at}`,
+    ],
+  },
   { title: "State", cell: ({ state }) => badge(TONES[state], state) },
   { title: "Lag", isNumber: true, cell: ({ lag_ms }) => lagOf(lag_ms) },
   {
     title: "Groups",
     isNumber: true,
-    cell: ({ state, whole_groups, groups }) => state !== "unknown" && `${whole_groups}/${groups}`,
+    cell: ({ state, whole_groups, groups }) =>
+      state !== "unknown" && !PROMOTED.includes(state) && `${whole_groups}/${groups}`,
   },
   { title: "Keepers", cell: keepersOf },
 ];
@@ -30,6 +51,9 @@ export function troublesOfStandbys(standbys) {
   return standbys
     .filter(({ state }) => state !== "current")
     .map(({ site, state, lag_ms }) => {
+      if (PROMOTED.includes(state)) {
+        return `${site} has been promoted, and has no standby until viewq standby discard.`;
+      }
       const words = { unknown: "out of reach", behind: `${lagOf(lag_ms)} behind` };
       return `The standby of ${site} is ${state === "unknown" || state === "behind" ? words[state] : state}.`;
     });

@@ -13,9 +13,10 @@ const QUARANTINE_ADVICE =
   "Stop the robots, check the floor against the held tasks, and then run viewq resume.";
 
 /** @param {Overview} overview @returns {Verdict} */
-export function verdictOn({ groups, directory, nodes, sites = [], standbys = [] }) {
+export function verdictOn({ groups, directory, nodes, sites = [], standbys = [], unfenced = [] }) {
   const ofNodes = troublesOf(nodes);
   const troubles = [
+    ...unfenced.map((site) => `${site} is unfenced: its old nodes may still give out tasks.`),
     ...troubleOfSites(groups, sites),
     ...(ofNodes.length > 0 ? ofNodes : troubleOfLinks(groups)),
     ...troubleOfDirectory(directory),

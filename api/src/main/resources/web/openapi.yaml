@@ -1070,6 +1070,7 @@ paths:
                 required: [standbys]
                 properties:
                   standbys: { $ref: "#/components/schemas/Standbys" }
+                  unfenced: { $ref: "#/components/schemas/Unfenced" }
         default: { $ref: "#/components/responses/Error" }
 
   /v1/node:
@@ -1414,6 +1415,8 @@ paths:
         | `add_standby` | `site`, `host`, `mbit`, `replicas?` |
         | `remove_standby` | `site`. It deletes the copies even if they are the site's last |
         | `switch_site` | `site`, `to`. It does not look at the standby's lag |
+        | `promote` | `site`, `to`. It looks neither at the site nor at the copies, and the groups then wait for a recovery |
+        | `vouch_for_fence` | `site`, `version` of the map. It says that the old nodes are stopped |
         | `revoke` | `tokens: [ID]` |
         | `remind` | `map`, an older one with nodes, sites, splits or revocations that a recovery has lost |
         | `adopt` | `map`. Likewise, even if recovered groups must give up zones that they have served since |
@@ -2067,6 +2070,10 @@ components:
                   last_number: { type: integer, format: int64, description: Its positions and claim tokens begin above this. }
                   serves_at: { type: string, description: "The other site whose nodes have its groups, after a switch or a promotion." }
                   standby: { type: object, description: "Its `host`, `mbit` and `nodes`. While copies move, also the `former` nodes and the `awaited` ones. `switching` says that the groups are moving to the former ones." }
+                  fences:
+                    description: "One for each promotion or replacement, until its old nodes have stopped and their data is discarded. It has the `state`, and each group's old `nodes` and `kept_to` position."
+                    type: array
+                    items: { type: object }
             planned_sites:
               description: Those that have been added, and have no groups yet.
               type: array
@@ -2114,17 +2121,23 @@ components:
                   target: { $ref: "#/components/schemas/Nodes" }
                   founded: { type: boolean, description: Whether it has ever served. }
                   grant: { type: object, description: The last era that the directory has granted it for a recovery or restore. }
+                  least_era: { type: integer, format: int64, description: It serves only in this era or a later one. }
             revoked: { type: array, items: { type: string } }
+    Unfenced:
+      description: The promoted or replaced sites whose old nodes may still be serving. Absent if there are none.
+      type: array
+      items: { type: string }
     Standbys:
       type: array
       items:
         type: object
-        required: [site, host, mbit, state, groups, whole_groups, keepers]
+        required: [site, serves_at, host, mbit, state, groups, whole_groups, keepers]
         properties:
           site: { type: string }
+          serves_at: { type: string, description: "The site whose nodes have its groups, which is usually itself." }
           host: { type: string, description: The site that keeps the copies. }
           mbit: { type: integer, format: int32 }
-          state: { type: string, description: "`current`, `behind`, `copying`, `stopped`, or `unknown` if no keeper has answered." }
+          state: { type: string, description: "`current`, `behind`, `copying`, `stopped`, `switching`, or `unknown` if no keeper has answered. From a promotion until its discard, `unfenced`, `vouched` or `fenced`." }
           lag_ms: { type: integer, format: int64, description: "Since it last held all that the site had acknowledged, or else was begun." }
           groups: { type: integer, format: int32, description: How many it is to have. }
           whole_groups: { type: integer, format: int32, description: How many it has. }
@@ -2154,6 +2167,7 @@ components:
           description: The group that keeps the cluster's map.
         sites: { $ref: "#/components/schemas/Sites" }
         standbys: { $ref: "#/components/schemas/Standbys" }
+        unfenced: { $ref: "#/components/schemas/Unfenced" }
         events:
           description: View changes with one reason within 5 seconds; the last 100, newest first.
           type: array

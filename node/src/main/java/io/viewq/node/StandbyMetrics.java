@@ -7,6 +7,7 @@ import io.prometheus.metrics.core.metrics.CounterWithCallback;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.viewq.api.backend.CopyState;
+import io.viewq.cluster.topology.Fences;
 import io.viewq.cluster.topology.Standbys;
 import io.viewq.cluster.topology.Topology;
 import io.viewq.node.standby.StandbyWork;
@@ -45,6 +46,11 @@ final class StandbyMetrics {
         "viewq_standby_stopped_groups",
         "This node's copies of that site that cannot get on. 'viewq status' says why.",
         () -> over(work, copy -> copy.obstacle().isEmpty() ? 0 : 1, Double::sum));
+    bySite(
+        registry,
+        "viewq_unfenced",
+        "1 while the old nodes of that site may still serve, since it was promoted or replaced.",
+        () -> unfenced(maps.get()));
     CounterWithCallback.builder()
         .name("viewq_standby_received_bytes_total")
         .help("What this node has pulled across that site's uplink, compressed.")
@@ -59,6 +65,12 @@ final class StandbyMetrics {
         .help("What spool/ holds for a standby that is behind.")
         .callback(sample -> sample.call((double) work.spoolBytes()))
         .register(registry);
+  }
+
+  private static Map<String, Double> unfenced(Topology map) {
+    return map.sites().stream()
+        .filter(site -> site.standby() != null || !site.fences().isEmpty())
+        .collect(toMap(it -> it.name(), it -> Fences.isUnfenced(map, it.name()) ? 1.0 : 0.0));
   }
 
   private static Map<String, Double> over(

@@ -6,6 +6,7 @@ import static java.util.stream.Collectors.toMap;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
+import io.viewq.cluster.topology.Fence;
 import io.viewq.cluster.topology.Site;
 import io.viewq.cluster.topology.Standby;
 import io.viewq.cluster.topology.Standbys;
@@ -14,6 +15,7 @@ import io.viewq.group.NodeId;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.BinaryOperator;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +31,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record StandbyHealth(
     String site,
+    String servesAt,
     String host,
     int mbit,
     State state,
@@ -42,6 +45,18 @@ public record StandbyHealth(
 
   /** The first that applies. */
   public enum State {
+    /** The site has been promoted, and its old nodes may still be serving. */
+    @JsonProperty("unfenced")
+    UNFENCED,
+    /** An operator has said that those are stopped. They copy nothing until a discard. */
+    @JsonProperty("vouched")
+    VOUCHED,
+    /** They have confirmed that they have stopped, and copy nothing until a discard. */
+    @JsonProperty("fenced")
+    FENCED,
+    /** The site and its standby are changing places. */
+    @JsonProperty("switching")
+    SWITCHING,
     /** No keeper has answered. */
     @JsonProperty("unknown")
     UNKNOWN,
@@ -101,15 +116,42 @@ public record StandbyHealth(
     }
     keepers.sort(comparing(Keeper::lagMs, Comparator.nullsLast(Comparator.naturalOrder())));
     boolean isKnown = keepers.stream().anyMatch(it -> it.state() != State.UNKNOWN);
+    Optional<State> promoted = stateAfterPromotion(site);
+    if (promoted.isPresent()) {
+      return new StandbyHealth(
+          site.name(),
+          site.place(),
+          standby.host(),
+          standby.mbit(),
+          promoted.get(),
+          null,
+          groups.size(),
+          0,
+          List.of());
+    }
     return new StandbyHealth(
         site.name(),
+        site.place(),
         standby.host(),
         standby.mbit(),
-        isKnown ? stateOf(groups, copies) : State.UNKNOWN,
+        standby.switching() ? State.SWITCHING : isKnown ? stateOf(groups, copies) : State.UNKNOWN,
         lagOf(copies),
         groups.size(),
         (int) copies.stream().filter(CopyState::isWhole).map(CopyState::group).distinct().count(),
         keepers);
+  }
+
+  private static Optional<State> stateAfterPromotion(Site site) {
+    return site.fences().stream()
+        .filter(Fence::keepsData)
+        .map(
+            fence ->
+                switch (fence.state()) {
+                  case UNFENCED -> State.UNFENCED;
+                  case VOUCHED -> State.VOUCHED;
+                  case CONFIRMED -> State.FENCED;
+                })
+        .min(Comparator.naturalOrder());
   }
 
   private static State stateOf(List<Integer> groups, List<CopyState> copies) {

@@ -28,6 +28,7 @@ record Overview(
     GroupHealth directory,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) List<SiteSummary> sites,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) List<StandbyHealth> standbys,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> unfenced,
     List<Timeline.Event> events) {
 
   /** Requests and refusals a second, and how long the requests took. */
@@ -85,6 +86,7 @@ record Overview(
             links),
         SiteSummary.allIn(map),
         roles.standbys().apply(node -> findings.apply(node.toString()).asKeeper()),
+        roles.unfenced(),
         Timeline.of(reported.stream().flatMap(found -> found.report().changes().stream()), groups));
   }
 

@@ -1,6 +1,7 @@
 package io.viewq.api.survey;
 
 import io.viewq.api.backend.StandbyHealth;
+import io.viewq.cluster.topology.Fences;
 import io.viewq.cluster.topology.Member;
 import io.viewq.cluster.topology.Topology;
 import io.viewq.group.NodeId;
@@ -17,13 +18,15 @@ import java.util.function.Function;
  * @param directory the nodes that have its replicas
  * @param unusual the states of the nodes that are not simply active
  * @param standbys judges those by what their keepers say
+ * @param unfenced the sites whose old nodes may still be serving
  */
 record Roles(
     List<NodeId> directory,
     Map<NodeId, String> unusual,
-    Function<Function<NodeId, StandbyHealth.Word>, List<StandbyHealth>> standbys) {
+    Function<Function<NodeId, StandbyHealth.Word>, List<StandbyHealth>> standbys,
+    List<String> unfenced) {
   Roles(List<NodeId> directory, Map<NodeId, String> unusual) {
-    this(directory, unusual, _ -> List.of());
+    this(directory, unusual, _ -> List.of(), List.of());
   }
 
   /** Leaves out the standbys of the sites that have none of those zones. */
@@ -42,7 +45,8 @@ record Roles(
         words ->
             StandbyHealth.allIn(topology, words).stream()
                 .filter(it -> zones.overlapsSite(it.site()))
-                .toList());
+                .toList(),
+        Fences.unfencedSites(topology).stream().filter(zones::overlapsSite).toList());
   }
 
   String stateOf(int node) {

@@ -2,6 +2,8 @@ package io.viewq.api.survey;
 
 import static java.util.stream.Collectors.toSet;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import io.viewq.api.backend.StandbyHealth;
 import io.viewq.cluster.topology.Standbys;
 import io.viewq.cluster.topology.Topology;
 import io.viewq.group.NodeId;
@@ -32,6 +34,10 @@ final class Survey {
   interface Asker {
     CompletableFuture<SurveyReport> ask(NodeAddress node, String token);
   }
+
+  private record StandbysPage(
+      List<StandbyHealth> standbys,
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> unfenced) {}
 
   private final Asker asker;
   private final LongSupplier monotonicMillis;
@@ -67,6 +73,7 @@ final class Survey {
   /** Returns the body of {@code GET /v1/standbys}. It has the sites that those zones overlap. */
   CompletableFuture<byte[]> standbys(
       ClusterMap map, Topology topology, String token, ZonePrefix zones) {
+    Roles roles = Roles.of(topology, zones);
     Set<NodeId> keepers = Standbys.keepers(topology).collect(toSet());
     Map<String, Finding> found = new ConcurrentHashMap<>();
     return CompletableFuture.allOf(
@@ -76,12 +83,14 @@ final class Survey {
                 .toArray(CompletableFuture<?>[]::new))
         .thenApplyAsync(
             _ ->
-                Roles.of(topology, zones)
+                roles
                     .standbys()
                     .apply(
                         node ->
                             found.getOrDefault(node.toString(), new Finding.Unasked()).asKeeper()))
-        .thenApply(standbys -> Json.MAPPER.writeValueAsBytes(Map.of("standbys", standbys)));
+        .thenApply(
+            standbys ->
+                Json.MAPPER.writeValueAsBytes(new StandbysPage(standbys, roles.unfenced())));
   }
 
   private CompletableFuture<Void> round(ClusterMap map, String token) {

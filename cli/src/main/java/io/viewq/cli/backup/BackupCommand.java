@@ -161,7 +161,7 @@ public final class BackupCommand implements Callable<Integer> {
       return List.of();
     }
     try (Nodes nodes = Nodes.of(reached)) {
-      return StandbyPage.askFor(nodes, output::warn);
+      return StandbyPage.askFor(nodes, output::warn).standbys();
     }
   }
 

@@ -20,20 +20,34 @@ final class StandbyText {
   private StandbyText() {}
 
   static void print(PrintWriter out, List<StandbyHealth> standbys) {
-    Table table = new Table("STANDBY-OF", "AT", "STATE", "LAG", "GROUPS", "MBIT", "KEEPERS");
+    Table table =
+        new Table("STANDBY-OF", "SERVES-AT", "AT", "STATE", "LAG", "GROUPS", "MBIT", "KEEPERS");
     for (StandbyHealth standby : standbys) {
       table.row(
           standby.site(),
+          standby.servesAt().equals(standby.site()) ? "" : standby.servesAt(),
           standby.host(),
           Terminal.word(standby.state()),
           Optional.ofNullable(standby.lagMs()).map(StandbyText::lag).orElse(""),
-          standby.state() == StandbyHealth.State.UNKNOWN
+          standby.state() == StandbyHealth.State.UNKNOWN || standby.keepers().isEmpty()
               ? ""
               : standby.wholeGroups() + "/" + standby.groups(),
           standby.mbit(),
           keepers(standby));
     }
-    table.print(out);
+    table.withoutEmpty("SERVES-AT").print(out);
+    standbys.stream()
+        .filter(it -> it.keepers().isEmpty())
+        .forEach(
+            it ->
+                out.printf(
+                    "%s has no standby until 'viewq standby discard %1$s', since %s keeps its old data.%n",
+                    it.site(), it.host()));
+  }
+
+  static String ofUnfenced(String site) {
+    return "%s is UNFENCED: its old nodes may still give out tasks. Let them reach another site; or stop them, and run 'viewq resume --site %1$s --old-nodes-stopped'."
+        .formatted(site);
   }
 
   private static String lag(long millis) {

@@ -1,6 +1,5 @@
 package io.viewq.cli.operate;
 
-import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import io.viewq.admin.ExitCode;
 import io.viewq.admin.nodes.ForgottenNodes;
@@ -8,7 +7,6 @@ import io.viewq.admin.nodes.Health;
 import io.viewq.admin.nodes.HiddenNodes;
 import io.viewq.admin.nodes.Nodes;
 import io.viewq.admin.nodes.StandbyPage;
-import io.viewq.api.backend.StandbyHealth;
 import io.viewq.cli.ClusterOptions;
 import io.viewq.cli.text.Output;
 import io.viewq.cluster.config.Address;
@@ -28,9 +26,7 @@ import picocli.CommandLine.Option;
 public final class StatusCommand implements Callable<Integer> {
 
   /** What {@code --json} prints. */
-  private record Result(
-      @JsonUnwrapped Health health,
-      @JsonInclude(JsonInclude.Include.NON_EMPTY) List<StandbyHealth> standbys) {}
+  private record Result(@JsonUnwrapped Health health, @JsonUnwrapped StandbyPage page) {}
 
   @Mixin private ClusterOptions cluster;
 
@@ -80,6 +76,7 @@ public final class StatusCommand implements Callable<Integer> {
   private void print(PrintWriter out, Result result) {
     Health health = result.health();
     HealthText.summary(out, health);
+    result.page().unfenced().forEach(site -> out.println(StandbyText.ofUnfenced(site)));
     out.println();
     HealthText.nodes(out, health);
     out.println();
@@ -88,9 +85,9 @@ public final class StatusCommand implements Callable<Integer> {
     } else {
       HealthText.likeGroups(out, health, health.groups(), health.directory());
     }
-    if (!result.standbys().isEmpty()) {
+    if (!result.page().standbys().isEmpty()) {
       out.println();
-      StandbyText.print(out, result.standbys());
+      StandbyText.print(out, result.page().standbys());
     }
   }
 }

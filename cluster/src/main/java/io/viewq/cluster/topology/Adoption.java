@@ -109,12 +109,17 @@ public final class Adoption {
   }
 
   /**
-   * Returns the present map with only what holds whichever history is kept: the level, and that no
-   * further node may get a number of the older one's.
+   * Returns the present map with only what holds whichever history is kept: the level, promotions,
+   * and that no further node may get a number of the older one's.
    */
   public Topology undisputedPart() {
-    Topology raised = present.withLevel(Math.max(present.level(), older.level()));
+    Topology raised = withLevelAndFences();
     return unknown.isEmpty() ? raised : NodeNumbers.reserving(raised, older.lastNumber());
+  }
+
+  private Topology withLevelAndFences() {
+    return new ForgottenFences(present, older)
+        .restoredIn(present.withLevel(Math.max(present.level(), older.level())));
   }
 
   /** Returns the map that has all that can be adopted. */
@@ -122,7 +127,7 @@ public final class Adoption {
     if (obstacle().isPresent()) {
       return undisputedPart();
     }
-    Topology map = present.withLevel(Math.max(present.level(), older.level()));
+    Topology map = withLevelAndFences();
     for (Member member : unknown.nodes()) {
       // One that is leaving would be forgotten before its groups could say that they are there.
       // Nothing may begin to move to the others before then either.

@@ -88,7 +88,7 @@ public final class ForgottenSplits {
         Placement.at(seats)
             .towards(from.target())
             .withGrant(new EraGrant(from.era(), /* nonce= */ 0))
-            .reseated(seats);
+            .reseated(seats, SplitLineage.of(map, parent).lastEra());
     return GroupNumbers.placing(map, child, List.of(placement))
         .with(
             new GroupSplit(

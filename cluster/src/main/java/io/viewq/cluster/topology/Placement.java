@@ -145,8 +145,8 @@ public record Placement(
   }
 
   /** See {@link Reseating}. It counts as founded, so that empty disks never begin it unasked. */
-  Placement reseated(List<NodeId> seats) {
-    long era = era() + 1;
+  Placement reseated(List<NodeId> seats, long lastEra) {
+    long era = lastEra + 1;
     Wish wish = assignment.wishing(seats).wish();
     Lineup lineup = new Lineup(Epoch.firstOf(era, 0).counter(), seats, null, wish);
     return new Placement(

@@ -60,7 +60,9 @@ record Reseating(String site, String place, List<NodeId> lost, List<NodeId> heir
     List<Fence.Group> old = new ArrayList<>();
     for (int group : stranded) {
       Lineup lineup = map.group(group).assignment().lineup();
-      groups.set(group, map.group(group).reseated(seats.apply(group)));
+      groups.set(
+          group,
+          map.group(group).reseated(seats.apply(group), SplitLineage.of(map, group).lastEra()));
       old.add(
           new Fence.Group(
               group,

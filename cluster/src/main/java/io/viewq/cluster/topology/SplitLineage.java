@@ -26,6 +26,11 @@ public record SplitLineage(Topology map, List<Integer> line) {
     return own().filter(split -> split.zones().isEmpty()).toList();
   }
 
+  /** Returns the highest era that the group may be in. A child goes on in its parent's. */
+  public long lastEra() {
+    return line.stream().mapToLong(group -> map.group(group).era()).max().orElseThrow();
+  }
+
   /** Returns its ancestors' splits up to the one that made it, oldest first. */
   List<GroupSplit> inherited() {
     return map.splits().stream().filter(this::isInherited).toList();

@@ -1,6 +1,7 @@
 package io.viewq.node.directory;
 
 import io.viewq.cluster.topology.Adoption;
+import io.viewq.cluster.topology.ForgottenFences;
 import io.viewq.cluster.topology.Member;
 import io.viewq.cluster.topology.NodeNumbers;
 import io.viewq.cluster.topology.Topology;
@@ -22,6 +23,7 @@ enum MapStanding {
     Adoption adoption = new Adoption(newest, own);
     if (accountsFor(newest, self, own)
         && !adoption.unknown().concern(self)
+        && new ForgottenFences(newest, own).isEmpty()
         && newest.level() >= own.level()) {
       return FOLLOWS;
     }

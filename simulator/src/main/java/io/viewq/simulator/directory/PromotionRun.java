@@ -28,6 +28,7 @@ public final class PromotionRun {
   private final PromotionStory story;
   private final Operator operator;
   private final Machines machines;
+  private List<TwoErasChecker.Enqueued> copied = List.of();
 
   public PromotionRun(World world) {
     dice = world.newDice();
@@ -39,10 +40,8 @@ public final class PromotionRun {
   public void run() {
     story.addStandby(dice.chance(0.7) ? REPLICAS : dice.between(1, 2));
     for (int rounds = 1; rounds > 0; rounds--) {
-      if (dice.chance(0.9)) {
-        var _ = story.awaitCurrent();
-      }
       story.eras.forgetEnqueues();
+      copied = dice.chance(0.9) ? story.awaitCopied() : List.of();
       change(dice.between(0, 3));
       loseOneSide();
     }
@@ -90,6 +89,7 @@ public final class PromotionRun {
     } else {
       story.recover(fence);
       story.requireKeptAsTold(fence);
+      story.requireKept(copied);
       workOnBothSides(old);
     }
     bringBack(old);
@@ -175,8 +175,8 @@ public final class PromotionRun {
       String site = dice.pick(map.sites().stream().map(Site::name).toList());
       boolean isMade =
           switch (dice.between(0, 6)) {
-            case 0 -> operator.move(dice.pick(story.story.zones()), dice.chance(0.7) ? SITE : site);
-            case 1 -> operator.move(SITE + "-dock", dice.chance(0.5) ? site : "");
+            case 0 -> story.move(dice.pick(story.story.zones()), dice.chance(0.7) ? SITE : site);
+            case 1 -> story.move(SITE + "-dock", dice.chance(0.5) ? site : "");
             case 2 -> operator.halve(dice.pick(Standbys.groupsOf(map, SITE)), dice.between(1, 9));
             case 3 -> operator.replace(dice.pick(map.stayingAt(site)));
             case 4 -> operator.add(dice.chance(0.5) ? SITE : HOST, 1);

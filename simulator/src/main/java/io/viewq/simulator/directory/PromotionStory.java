@@ -17,9 +17,11 @@ import io.viewq.simulator.core.World;
 import io.viewq.simulator.directory.SingleOwnerChecker.Written;
 import io.viewq.simulator.directory.TwoErasChecker.Enqueued;
 import io.viewq.state.levels.Program;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Predicate;
 
 /** A site with a standby, under robots: what seeded and scripted promotions have in common. */
@@ -34,6 +36,7 @@ final class PromotionStory {
   final Operator operator;
   final Machines machines;
   final TwoErasChecker eras;
+  private final Set<String> zonesThatLeft = new HashSet<>();
 
   /** The third site may be empty, for nodes without one. Those then have the whole directory. */
   PromotionStory(World world, String thirdSite) {
@@ -69,6 +72,33 @@ final class PromotionStory {
                   .count()
               == (long) keepers.size() * Standbys.groupsOf(map, SITE).size();
         });
+  }
+
+  /** Returns an enqueue of each of the site's zones that the standby then has. */
+  List<Enqueued> awaitCopied() {
+    machines.runFor(2_000);
+    Topology map = operator.map();
+    List<Enqueued> last =
+        story.zones().stream()
+            .filter(zone -> map.siteOf(map.zones().groupOf(zone)).equals(SITE))
+            .flatMap(zone -> enqueuedIn(zone, _ -> true).reversed().stream().limit(1))
+            .toList();
+    machines.runFor(1_000);
+    return awaitCurrent() ? last : List.of();
+  }
+
+  /** Demands that no later split or switch has cost them. A zone that left may have no copy yet. */
+  void requireKept(List<Enqueued> copied) {
+    copied.stream()
+        .filter(it -> !zonesThatLeft.contains(it.zone()))
+        .forEach(it -> require(it, /* isServed= */ true, "a task that the standby had is missing"));
+  }
+
+  boolean move(String zone, String site) {
+    if (!site.isEmpty() && !site.equals(SITE)) {
+      zonesThatLeft.add(zone);
+    }
+    return operator.move(zone, site);
   }
 
   List<Node> machinesAt(String place) {

@@ -4,9 +4,11 @@ import io.viewq.cluster.topology.Fence;
 import io.viewq.cluster.topology.Fences;
 import io.viewq.cluster.topology.Site;
 import io.viewq.cluster.topology.SplitLineage;
+import io.viewq.cluster.topology.Standbys;
 import io.viewq.cluster.topology.Topology;
 import io.viewq.group.NodeId;
 import io.viewq.protocol.wire.ClaimedTask;
+import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
 import io.viewq.simulator.check.CheckFailure;
@@ -29,10 +31,11 @@ final class TwoErasChecker {
    * One copy of a write.
    *
    * @param leastEra no era below this could acknowledge anything when it was sent
+   * @param isFromLaterEra whether its session is of a promotion that the node has not heard of
    */
-  record Sent(NodeId machine, int group, Request request, long leastEra) {
+  record Sent(NodeId machine, int group, Request request, long leastEra, boolean isFromLaterEra) {
     long era() {
-      return SessionNames.numberIn(request.getWrite().getSession()) / NUMBERS_PER_ERA;
+      return eraOf(request);
     }
   }
 
@@ -71,14 +74,7 @@ final class TwoErasChecker {
   void resuming(Topology map) {
     map.dataGroups()
         .filter(group -> Fences.unfencedSiteOf(map, group).isEmpty())
-        .forEach(
-            group ->
-                resumedEras.put(
-                    group,
-                    SplitLineage.of(map, group).line().stream()
-                        .mapToLong(it -> map.group(it).era())
-                        .max()
-                        .orElseThrow()));
+        .forEach(group -> resumedEras.put(group, SplitLineage.of(map, group).lastEra()));
   }
 
   /** Stops judging claims, since groups will be resumed without a word to it. */
@@ -102,10 +98,23 @@ final class TwoErasChecker {
         leastEra = Math.max(leastEra, fence.group(group).map(Fence.Group::era).orElse(0L));
       }
     }
-    return new Sent(node.machine().id(), group, request, leastEra);
+    Topology map = node.map();
+    boolean isFromLaterEra =
+        map.hasGroup(group)
+            && map.zones().groupOf(request.getZone()) == group
+            && Standbys.sitesOf(map).stream().anyMatch(it -> Standbys.covers(map, it.name(), group))
+            && eraOf(request) > SplitLineage.of(map, group).lastEra() + 1;
+    return new Sent(node.machine().id(), group, request, leastEra, isFromLaterEra);
   }
 
   void answered(Sent sent, Reply reply) {
+    if (sent.isFromLaterEra()) {
+      require(
+          reply.getFailure().getCode() != ErrorCode.SESSION_EXPIRED,
+          "the old side ended a session of the new",
+          sent);
+      machines.world.trace().reach("later session at the old side");
+    }
     if (reply.hasFailure()) {
       return;
     }
@@ -138,6 +147,10 @@ final class TwoErasChecker {
   private long resumedEraOf(Sent sent) {
     return resumedEras.getOrDefault(
         sent.group(), resumedEras.values().stream().reduce(0L, Math::max));
+  }
+
+  private static long eraOf(Request write) {
+    return SessionNames.numberIn(write.getWrite().getSession()) / NUMBERS_PER_ERA;
   }
 
   private static void require(boolean holds, String otherwise, Sent sent) {

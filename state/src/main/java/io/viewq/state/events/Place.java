@@ -48,6 +48,11 @@ public record Place(long mark, long start, long next, @Nullable Place before) {
     return mark >= EventRanges.markOf(0, 0);
   }
 
+  /** Returns the era of the event before it, or 0 if there is none. */
+  public long era() {
+    return hasEra() ? EventRanges.eraOf(mark) : 0;
+  }
+
   /** Counts the stretches before the last that a cursor may name. */
   int earlierEras() {
     return withEarlier(MOST_BEFORE).size() - 1;

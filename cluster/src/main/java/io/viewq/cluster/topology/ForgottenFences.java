@@ -1,0 +1,75 @@
+package io.viewq.cluster.topology;
+
+import io.viewq.group.NodeId;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * The promotions that an older map has, and that a recovered directory has forgotten. Their eras
+ * outrank what the directory knows, so they are taken back without an operator's word.
+ *
+ * <p>If one names nodes or groups that the present map lacks, or a group has been recovered since,
+ * it is left out. The later era then still wins, once its sequencer has reported it.
+ */
+public record ForgottenFences(Topology present, Topology older) {
+  public boolean isEmpty() {
+    return sites().isEmpty();
+  }
+
+  Topology restoredIn(Topology map) {
+    Topology next = map;
+    for (Site site : sites()) {
+      List<Placement> groups = new ArrayList<>(next.groups());
+      groupsOf(site).forEach(group -> groups.set(group, older.group(group)));
+      next =
+          next.withGroups(groups)
+              .with(
+                  next.site(site.name())
+                      .orElseThrow()
+                      .servingAt(site.place())
+                      .withStandby(site.standby())
+                      .withFences(site.fences()));
+    }
+    return next;
+  }
+
+  private List<Site> sites() {
+    return older.sites().stream()
+        .filter(site -> !site.fences().isEmpty() && site.fences().getLast().keepsData())
+        .filter(
+            site ->
+                present
+                    .site(site.name())
+                    .filter(it -> it.hasGrantOf(site) && !it.isRemoved())
+                    .isPresent())
+        .filter(
+            site ->
+                groupsOf(site).allMatch(this::isSameGroup)
+                    && nodesOf(site).allMatch(it -> present.lists(it, older)))
+        .filter(
+            site ->
+                site.fences().getLast().groups().stream()
+                    .allMatch(it -> present.group(it.group()).era() < it.era()))
+        .toList();
+  }
+
+  private boolean isSameGroup(int group) {
+    return present.hasGroup(group)
+        && present
+            .splitOf(group)
+            .filter(GroupSplit::isDecided)
+            .map(GroupSplit::version)
+            .equals(older.splitOf(group).map(GroupSplit::version));
+  }
+
+  private static Stream<Integer> groupsOf(Site site) {
+    return site.fences().stream().flatMap(it -> it.groups().stream()).map(Fence.Group::group);
+  }
+
+  private Stream<NodeId> nodesOf(Site site) {
+    return groupsOf(site)
+        .map(older::group)
+        .flatMap(it -> Stream.concat(it.assignment().nodes().stream(), it.target().stream()));
+  }
+}

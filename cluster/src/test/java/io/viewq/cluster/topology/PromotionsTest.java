@@ -1,0 +1,202 @@
+package io.viewq.cluster.topology;
+
+import static io.viewq.cluster.topology.Rehearsal.nodes;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.viewq.cluster.config.ConfigException;
+import io.viewq.group.Epoch;
+import io.viewq.group.Lineup;
+import io.viewq.group.NodeId;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Site "a" has n1 to n3 and groups 2 and 3. Its standby is at "h", which has n7 to n11. */
+class PromotionsTest {
+  private static final long DATE = 1_800_000_000;
+
+  private final Rehearsal cluster = new Rehearsal(".".repeat(11), "aaabbbhhhhh", 1, 2, 3);
+  private List<NodeId> keepers;
+
+  @BeforeEach
+  void addStandby() {
+    cluster.map = cluster.map.withLevel(3);
+    cluster.make(new MapChange.AddStandby("a", "h", 1, 0));
+    keepers = Standbys.of(cluster.map, "a").orElseThrow().nodes();
+  }
+
+  @Test
+  void theKeepersGetTheSeatsAndARepeatChangesNothing() throws IOException {
+    cluster.make(promote("h"));
+    Topology once = cluster.map;
+    cluster.make(promote("h"));
+
+    assertThat(cluster.map.withVersion(once.version())).isEqualTo(once);
+    assertThat(once.replicasOf(2)).hasSameElementsAs(keepers);
+    assertThat(once.group(2).owesEra()).isTrue();
+    assertThat(fence().nodes()).isEqualTo(nodes(1, 2, 3));
+    assertThat(Standbys.groupsKeptBy(once, new NodeId(1))).as("it pulls nothing").isEmpty();
+    assertThat(TopologyJson.unpack(TopologyJson.pack(once), Topology.class)).isEqualTo(once);
+  }
+
+  @Test
+  void absentKeepersArePassedOverOnlyAsFarAsAMajorityNeeds() {
+    cluster.make(new MapChange.Promote("a", "h", 0, keepers.subList(0, 2), Map.of()));
+
+    assertThat(cluster.map.replicasOf(2))
+        .contains(keepers.get(0), keepers.get(2))
+        .doesNotContain(keepers.get(1));
+  }
+
+  @Test
+  void mistakesAreRefusedByTheirCause() {
+    assertRefused(promote("b"), "has no copies at b");
+    assertRefused(new MapChange.Promote("b", "h", 0, List.of(), Map.of()), "b has no standby");
+    long seen = cluster.make(new MapChange.Rebalance()).map.version();
+    cluster.make(promote("h"));
+    assertRefused(
+        new MapChange.Promote("a", "a", seen, List.of(), Map.of()), "promoted to h meanwhile");
+    assertRefused(new MapChange.RemoveStandby("a"), "standby discard");
+    assertRefused(new MapChange.SwitchSite("a", "a"), "standby discard");
+    assertRefused(new MapChange.RemoveSite("a", List.of()), "standby discard");
+  }
+
+  @Test
+  void anOldReplicaIsGrantedNoEraHoweverLateItsDate() {
+    cluster.make(promote("h"));
+
+    assertRefused(
+        new MapChange.Grant(2, /* replaces= */ 0, new EraGrant(2 * DATE, 1)), "recovered since");
+  }
+
+  @Test
+  void theNewEraIsAnHourAboveThatWhichASplitsChildGoesOnIn() {
+    recover(2, DATE);
+    cluster.make(new MapChange.Halve(2, 0, 0));
+    int child = cluster.map.splits().getFirst().child();
+    nodes(1, 2, 3).forEach(node -> cluster.make(new MapChange.Copied(child, node)));
+
+    cluster.make(promote("h"));
+
+    assertThat(cluster.map.group(child).leastEra()).isGreaterThan(DATE + 3_600);
+  }
+
+  @Test
+  void anUnfencedSiteGivesNoZonesAway() {
+    cluster.make(promote("h"));
+    List<MapChange.Newcomer> inner =
+        List.of(1, 2, 3).stream()
+            .map(_ -> new MapChange.Newcomer(cluster.newAddress(), "", "a-yard"))
+            .toList();
+    MapChange move = new MapChange.MoveZones(List.of("a-dock"), "b");
+
+    assertRefused(move, "may still serve");
+    assertRefused(new MapChange.Halve(2, 0, 0), "may still serve");
+    assertRefused(new MapChange.Add(inner), "may still serve");
+
+    cluster.make(new MapChange.VouchForFence("a", fence().version() - 1));
+    assertRefused(move, "may still serve");
+    cluster.make(new MapChange.VouchForFence("a", fence().version())).make(move);
+  }
+
+  @Test
+  void aFenceIsConfirmedByAMajorityThatSaysSoTwice() {
+    cluster.make(promote("h"));
+    confirm(1, 10);
+    confirm(1, 10);
+    confirm(2, 20);
+    confirm(2, 20);
+    assertThat(fence().state())
+        .as("n1 may have ended before n2 stopped")
+        .isEqualTo(Fence.State.UNFENCED);
+
+    confirm(1, 10);
+    assertThat(fence().state()).isEqualTo(Fence.State.CONFIRMED);
+  }
+
+  /** It may have lost its disk, and have been seated in the old era again. */
+  @Test
+  void theWordOfAnEarlierProcessCountsForNothingLater() {
+    cluster.make(promote("h"));
+    confirm(1, 10);
+    confirm(2, 20);
+    confirm(2, 20);
+    confirm(1, 11);
+    confirm(1, 11);
+
+    assertThat(fence().state()).as("n2 may have ended since").isEqualTo(Fence.State.UNFENCED);
+  }
+
+  /** With its recruit seated, and one seat released, the group could go on with any two of four. */
+  @Test
+  void aGroupThatWasMovingNeedsOneWitnessMore() {
+    Lineup lineup = cluster.map.group(2).assignment().lineup();
+    cluster.make(new MapChange.Moved(2, lineup.enlisting(new NodeId(4)))).make(promote("h"));
+    for (int round = 0; round < 3; round++) {
+      confirm(1, 10);
+      confirm(2, 20);
+    }
+    assertThat(fence().state()).isEqualTo(Fence.State.UNFENCED);
+
+    List.of(4, 4, 1, 2).forEach(node -> confirm(node, 10L * node));
+    assertThat(fence().state()).isEqualTo(Fence.State.CONFIRMED);
+  }
+
+  @Test
+  void anUndoingSeatsTheOldNodesAndReportsWhereTheHistoriesParted() {
+    cluster.make(new MapChange.Promote("a", "h", 0, List.of(), Map.of(2, 77L)));
+    cluster.make(new MapChange.Kept("a", fence().version(), 2, 100));
+    cluster.make(promote("a"));
+    cluster.make(new MapChange.Kept("a", fence().version(), 2, 150));
+
+    assertThat(cluster.map.replicasOf(2)).hasSameElementsAs(nodes(1, 2, 3));
+    assertThat(fence().place()).isEqualTo("h");
+    assertThat(fence().group(2).orElseThrow().keptTo()).isEqualTo(100);
+    assertThat(fence().group(2).orElseThrow().completeAtMillis()).isEqualTo(77);
+  }
+
+  @Test
+  void aDirectoryThatForgotAPromotionTakesItBackButNotOneThatWasDiscarded() {
+    Topology before = cluster.make(new MapChange.Rebalance()).map;
+    cluster.make(promote("h"));
+    Topology promoted = cluster.map;
+    Topology discarded =
+        Fences.discard(cluster.make(new MapChange.VouchForFence("a", promoted.version())).map, "a");
+
+    Topology reminded = new Adoption(before, promoted).adopted();
+
+    assertThat(reminded.sites()).isEqualTo(promoted.sites());
+    assertThat(reminded.groups()).isEqualTo(promoted.groups());
+    assertThat(new Adoption(discarded, promoted).isDue()).isFalse();
+  }
+
+  private void recover(int group, long era) {
+    cluster.make(
+        new MapChange.Moved(
+            group,
+            cluster.map.group(group).assignment().lineup().recoveredIn(Epoch.firstOf(era, 1))));
+  }
+
+  private void confirm(int node, long process) {
+    cluster.make(
+        new MapChange.Fenced(
+            "a", fence().version(), new NodeId(node), process, cluster.map.version()));
+  }
+
+  private Fence fence() {
+    return Fences.of(cluster.map, "a").getLast();
+  }
+
+  private static MapChange promote(String to) {
+    return new MapChange.Promote("a", to, 0, List.of(), Map.of());
+  }
+
+  private void assertRefused(MapChange change, String cause) {
+    assertThatThrownBy(() -> cluster.make(change))
+        .isInstanceOf(ConfigException.class)
+        .hasMessageContaining(cause);
+  }
+}
