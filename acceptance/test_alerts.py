@@ -44,7 +44,8 @@ class AlertsTest(unittest.TestCase):
         with Cluster(2, "--sites", "e,w", "--replicas", "1", "--site-groups", "1") as cluster:
             viewq("standby", "add", "w", "--at", "e", "--mbit", "1", "--cluster", cluster.directory)
             eventually(lambda: "viewq_standby_lag_seconds{" in cluster.text("/metrics"))
-            return re.findall(r"^(viewq_(?:standby\w+|unfenced))(\{.*\})? ", cluster.text("/metrics"), re.M)
+            samples = r"^(viewq_standby\w+|viewq_unfenced)(\{.*\})? "
+            return re.findall(samples, cluster.text("/metrics"), re.M)
 
     def test_rules_name_only_outcomes_and_verbs_that_exist(self) -> None:
         source = ROOT / "api/src/main/java/io/viewq/api/connection/Verb.java"
