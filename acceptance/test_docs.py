@@ -86,6 +86,15 @@ class DocsTest(unittest.TestCase):
         held = json.loads(self.run_shell("viewq worker cli robot-12 --json"))["held"]
         self.replay(f"{completion}{held[0]['token']}{after}")
 
+    def test_the_locks_page(self) -> None:
+        self.replay(self.examples(DOCS / "guide/locks.md", "console")[0])
+
+    def test_robots_share_aisles_and_never_a_pallet(self) -> None:
+        self.assertRegex(
+            self.run_here(sys.executable, ROOT / "examples/aisles.py", "aisles"),
+            r"^240 picks. Most robots in an aisle: [23]. At a pallet: 1.",
+        )
+
     def test_the_import_page(self) -> None:
         """Its zones get other names of the same length, so that the table keeps its widths."""
         transcript = self.examples(DOCS / "operating/import.md", "console")[0].replace("wh0", "im0")

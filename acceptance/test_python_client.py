@@ -97,6 +97,32 @@ class PythonClientTest(unittest.TestCase):
             self.office.release(self.zone.task("t"))
         self.assertEqual(caught.exception.state, "ready")
 
+    def test_a_claim_takes_all_of_a_tasks_locks_or_none(self) -> None:
+        self.office.set_capacity("aisle", 2)
+        self.office.enqueue("q", *(NewTask(0, id=it, locks=[it, "aisle"]) for it in "abc"))
+
+        claims = self.zone.open_session("robot").claim("q", max=3)
+
+        self.assertEqual([it.locks for it in claims], [["a", "aisle"], ["b", "aisle"]])
+        aisle = self.zone.lock_info("aisle")
+        self.assertEqual((aisle.capacity, aisle.held), (2, 2))
+        self.assertEqual([it.id for it in aisle.holders], ["a", "b"])
+        self.assertEqual(self.zone.lock_info("c"), viewq.Lock("c", 1, 0, []))
+        self.assertEqual(self.zone.history("c")[0].locks, ["c", "aisle"])
+        with self.assertRaisesRegex(viewq.TaskError, "'aisle'") as caught:
+            self.office.claim_task("c")
+        self.assertEqual((caught.exception.locks, caught.exception.holder), (["aisle"], "robot"))
+
+    def test_a_waiting_claim_is_served_once_an_aisle_opens(self) -> None:
+        self.office.set_capacity("aisle", 0)
+        self.office.enqueue("q", NewTask(0, id="t", locks=["pallet", "aisle"]))
+        robot = self.zone.open_session("robot")
+        self.assertEqual(robot.claim("q"), [])
+        with ThreadPoolExecutor() as threads:
+            claim = threads.submit(robot.claim, "q", wait_ms=60_000)
+            self.office.set_capacity("aisle", 1)
+            self.assertEqual([it.id for it in claim.result()], ["t"])
+
     def test_a_release_spares_a_task_that_only_looks_as_it_did(self) -> None:
         robot = self.zone.open_session("robot")
         self.office.configure("q", max_attempts=1)

@@ -150,6 +150,29 @@ class PythonWorkerTest(FloorTest):
         self.assertEqual(self.await_state("a", "completed").attempt, 2)
         self.assertEqual(collisions([robot]), set())
 
+    def test_tasks_that_share_a_lock_with_a_capacity_run_at_once(self) -> None:
+        self.office.set_capacity("aisle", 2)
+        self.office.enqueue("q", viewq.NewTask(ENDLESS, id="a", locks=["a", "aisle"]))
+        robot = self.start(concurrency=2, heartbeat="longest")
+        robot.await_line("move a")
+
+        self.office.enqueue("q", viewq.NewTask(ENDLESS, id="b", locks=["b", "aisle"]))
+
+        robot.await_line("move b")
+        self.assertEqual(robot.count("stopped"), 0)
+
+    def test_a_task_waits_for_the_handler_that_lost_any_of_its_locks(self) -> None:
+        self.office.enqueue("q", viewq.NewTask(ENDLESS, id="a", locks=["a", "pallet"]))
+        robot = self.start(concurrency=2, heartbeat="longest")
+        robot.await_line("move a")
+        self.office.enqueue("q", viewq.NewTask(ENDLESS, id="b", locks=["b", "pallet"]))
+        self.office.cancel("a")
+
+        self.office.release(self.zone.task("a"))
+
+        robot.await_line("start b")
+        self.assertLess(robot.said.index("stopped a lost"), robot.said.index("start b false"))
+
     def test_it_renews_a_lease_until_it_is_paused_and_then_moves_no_more(self) -> None:
         self.office.configure("q", lease_ms=3000, on_overdue="requeue")
         self.enqueue(a=ENDLESS, b="deaf 600000")

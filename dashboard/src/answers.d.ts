@@ -128,6 +128,7 @@ interface Task {
   cancel_requested?: boolean;
   holder?: string;
   lock?: string;
+  locks?: string[];
   tag?: string;
   resumed?: number;
   crash_looping?: boolean;

@@ -146,6 +146,7 @@ class Session(_Wrapper[viewq.Session]):
     update_all = _awaited(viewq.Session.update_all)
     release_all = _awaited(viewq.Session.release_all)
     configure = _awaited(viewq.Session.configure)
+    set_capacity = _awaited(viewq.Session.set_capacity)
 
     def _undo(self, result: object) -> None:
         unseen = result if isinstance(result, list) else []
@@ -191,6 +192,7 @@ class Zone(_Wrapper[viewq.Zone]):
     tag = _awaited(viewq.Zone.tag)
     held_by = _awaited(viewq.Zone.held_by)
     lock = _awaited(viewq.Zone.lock)
+    lock_info = _awaited(viewq.Zone.lock_info)
 
 
 def _made_like(

@@ -1,6 +1,6 @@
 """What a call can raise. Refusals that only ask for a retry are never among it."""
 
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 
 
 class ViewqError(Exception):
@@ -23,6 +23,7 @@ class TaskError(ViewqError):
 
     state: str | None = None
     holder: str | None = None
+    locks: Sequence[str] = ()  # Those of its locks that have no place left.
 
 
 class SessionEndedError(ViewqError):
@@ -68,6 +69,7 @@ def error_of(error: Mapping[str, str]) -> ViewqError:
         case "task_not_found" | "stale_token" | "task_unavailable":
             refusal = TaskError(code, message)
             refusal.state, refusal.holder = error.get("state"), error.get("holder")
+            refusal.locks = error.get("locks", ())
             return refusal
         case "events_expired":
             expiry = EventsExpiredError(code, message)

@@ -49,6 +49,7 @@ class NewTask:
     reply_to: str | None = None
     tag: str | None = None
     after: list[str] | tuple[str, ...] | None = None
+    locks: list[str] | tuple[str, ...] | None = None
 
 
 @dataclass(frozen=True)
@@ -79,6 +80,7 @@ class Claim(_Record):
     enqueued_at: datetime | None = field(default=None, compare=False)
     tag: str | None = None
     resumed: int = field(default=0, compare=False)  # Sessions opened while holding it.
+    locks: Sequence[str] = ()  # If it was enqueued with `locks`. Its `lock` is the first.
 
 
 @dataclass(frozen=True)
@@ -112,6 +114,25 @@ class Task(_Record):
     resumed: int = field(default=0, compare=False)
     crash_looping: bool = False
     waiting_for: Sequence[str] = ()
+    locks: Sequence[str] = ()
+
+
+@dataclass(frozen=True)
+class Lock:
+    """`held` tasks hold it. `holders` has the first 1,000, oldest claim first, without payloads."""
+
+    lock: str
+    capacity: int
+    held: int
+    holders: Sequence[Task]
+
+    @classmethod
+    def of(cls, answer: Mapping[str, Any]) -> "Lock":
+        # A node of release 0.4.0 gives only the `task`.
+        listed = answer.get("holders", [answer["task"]] if "task" in answer else [])
+        holders = [Task.of(task) for task in listed]
+        held = answer.get("held", len(holders))
+        return cls(answer["lock"], answer.get("capacity", 1), held, holders)
 
 
 @dataclass(frozen=True)
@@ -131,6 +152,7 @@ class Event(_Record):
     reason: str | None = None
     result: Any = None
     tag: str | None = None
+    locks: Sequence[str] = ()
 
 
 @dataclass(frozen=True)

@@ -185,6 +185,10 @@ class Session:
         settings |= _given(backoff_ms=backoff_ms, max_backoff_ms=max_backoff_ms)
         return Settings.of(self._write("configure", {"queue": queue, **settings}))
 
+    def set_capacity(self, lock: str, capacity: int) -> None:
+        """Sets how many tasks may hold a lock at once: by default 1, and 0 closes it."""
+        self._write("configure", {"lock": lock, "capacity": capacity})
+
     def _change(self, verb: str, **fields: object) -> Change:
         return Change.of(self._write(verb, _given(**fields)))
 

@@ -63,6 +63,9 @@ class _Held(Tenure):
         super().__init__(task, is_begun=is_begun)
         self.lease_ms = lease_ms
         self.renew_at = -math.inf
+        # The highest token that the worker knew of as it last asked for a renewal, and the same
+        # for the last that succeeded: it was still held after that token's claim.
+        self.asked_after_token = self.held_after_token = 0
         # Any other process that had the task. By the monotonic clock, which never jumps ahead.
         self.others_halt_by = -math.inf
         self.most_passed_on_ms = math.inf  # Of that wait, by its renewals.
@@ -79,6 +82,25 @@ class _Held(Tenure):
     def wait_s(self) -> float:
         """Returns for how much longer another process may be moving for the task."""
         return max(0, self.others_halt_by - time.monotonic())
+
+    def clashes_with(self, other: "_Held") -> bool:
+        """Two tasks with one lock either are both held, which its capacity may allow, or the
+        older is lost. They clash until that one has been shown to outlast the other's claim.
+        """
+        is_same = self.task.id == other.task.id
+        return is_same or self._is_in_doubt_beside(other) or other._is_in_doubt_beside(self)
+
+    def renew_soon_beside(self, other: "_Held", now: float) -> None:
+        """Has its next renewal come at once, if that could end a clash."""
+        if self._is_in_doubt_beside(other) and self.asked_after_token < other.task.token:
+            self.renew_at = min(self.renew_at, now + 0.001)
+
+    def _is_in_doubt_beside(self, newer: "_Held") -> bool:
+        is_older = max(self.task.token, self.held_after_token) < newer.task.token
+        return is_older and not self._locks().isdisjoint(newer._locks())
+
+    def _locks(self) -> set[str]:
+        return {self.task.lock, *self.task.locks} if self.task.lock else set()
 
     def needs_plain_report(self, now: float) -> bool:
         """A claim can be made later, but the end of a reason would be lost."""
@@ -261,6 +283,8 @@ class WorkerLoop:
         elif held.is_running or not self._is_stopping:  # A begun task waits for the next start.
             if is_due and self._may_start(held, now):
                 self._start_handler(held)
+            elif not held.is_running:
+                self._ask_about_clashes(held, now)
             self._renew_if_due(session, held, now)
 
     def _renew_if_due(self, session: Session, held: _Held, now: float) -> None:
@@ -271,17 +295,24 @@ class WorkerLoop:
         wait_ms = min(1000 * held.wait_s(), held.most_passed_on_ms)
         lease_ms = int(max(held.lease_ms, wait_ms))
         renew = functools.partial(session.extend, held.task, lease_ms=lease_ms)
-        take = functools.partial(self._take_renewal, held, held.task, now)
+        held.asked_after_token = newest = max(it.task.token for it in self._held)
+        take = functools.partial(self._take_renewal, held, held.task, now, newest)
         self._call(renew, take, held, is_light=True)
 
     def _may_start(self, held: _Held, now: float) -> bool:
         """The handler of a lost task may still be at the pallet that this one is for."""
-        running, task = [it.task for it in self._held if it.is_running], held.task
+        running = [it for it in self._held if it.is_running]
         return (
             held.sure_until - now > held.lease_ms / 3000
             and len(running) < self._plan.concurrency
-            and not any(it.id == task.id or (it.lock and it.lock == task.lock) for it in running)
+            and not any(held.clashes_with(it) for it in running)
         )
+
+    def _ask_about_clashes(self, held: _Held, now: float) -> None:
+        for other in self._held:
+            if other.is_running:
+                other.renew_soon_beside(held, now)
+                held.renew_soon_beside(other, now)
 
     def _start_handler(self, held: _Held) -> None:
         def handle(job: Job) -> None:
@@ -323,9 +354,13 @@ class WorkerLoop:
             self._has_claimed = True
             self._held.append(held := _Held(task, task.lease_ms, is_begun=False))
             self._note_lease(held, asked_at)
+            held.held_after_token = tasks[-1].token
             self._note_alone(held, task)
 
-    def _take_renewal(self, held: _Held, renewed: Claim, asked_at: float, change: Change) -> None:
+    def _take_renewal(
+        self, held: _Held, renewed: Claim, asked_at: float, newest_token: int, change: Change
+    ) -> None:
+        held.held_after_token = max(held.held_after_token, newest_token)
         self._note_lease(held, asked_at)
         self._note_alone(held, renewed)
         if change.cancel_requested:

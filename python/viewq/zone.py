@@ -10,7 +10,7 @@ from urllib.parse import quote, urlencode
 
 from viewq.fate import outcome_unknown
 from viewq.feed import EventPages, Flattened, ListingPages, events_in, read_page
-from viewq.records import Claim, Event, EventPage, Outcome, Queue, Tag, Task, Unfinished
+from viewq.records import Claim, Event, EventPage, Lock, Outcome, Queue, Tag, Task, Unfinished
 from viewq.request import Request
 from viewq.session import Session
 from viewq.transport import Transport
@@ -141,9 +141,13 @@ class Zone:
         return [Claim.of(claim) for claim in self._holdings(worker)["held"]]
 
     def lock(self, name: str) -> Task | None:
-        """Returns the task with which a lock is held, and so its `holder`; None if it is free."""
+        """Returns the task that has held a lock longest, and so its `holder`; None if free."""
         answer = self._get("locks", name)
         return Task.of(answer["task"]) if "task" in answer else None
+
+    def lock_info(self, name: str) -> Lock:
+        """Returns a lock's capacity, and the tasks that hold it."""
+        return Lock.of(self._get("locks", name))
 
     def _holdings(self, worker: str, deadline: float | None = None) -> dict[str, Any]:
         path = f"{self._path}/workers/{quote(worker, safe='')}"

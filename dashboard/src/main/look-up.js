@@ -2,6 +2,7 @@
 
 import { ApiError, getExactly, messageOf, zonePath } from "./api.js";
 import { counted, printable, readingsOf } from "./format.js";
+import { locksOf } from "./locks.js";
 import { distinct } from "./steady-rows.js";
 import { sweep } from "./sweep.js";
 
@@ -61,9 +62,11 @@ async function inAllZones(name, prefix, abandoned) {
 function hasFullLock(tasks) {
   /** @type {Map<string, number>} */
   const waiting = new Map();
-  for (const { zone, lock, state = "" } of tasks) {
-    if (lock !== undefined && ["ready", "delayed", "blocked"].includes(state)) {
-      const key = JSON.stringify([zone, lock]);
+  for (const task of tasks.filter((it) =>
+    ["ready", "delayed", "blocked"].includes(it.state ?? ""),
+  )) {
+    for (const lock of locksOf(task)) {
+      const key = JSON.stringify([task.zone, lock]);
       waiting.set(key, (waiting.get(key) ?? 0) + 1);
     }
   }
@@ -130,8 +133,8 @@ function tasksAndLocks(zone, name) {
   const read = async (kind) => getExactly(zonePath(zone, kind, name));
   return [
     read("tasks").then((/** @type {Task} */ task) => [{ ...task, zone }]),
-    read("locks").then((/** @type {{task?: Task}} */ { task }) =>
-      task ? [{ ...task, zone }] : [],
+    read("locks").then((/** @type {{task?: Task, holders?: Task[]}} */ { task, holders = [] }) =>
+      task ? [task, ...holders.slice(1)].map((it) => ({ ...it, zone })) : [],
     ),
   ];
 }

@@ -3,6 +3,7 @@
 import { guarded } from "./aim.js";
 import { confirm } from "./confirm.js";
 import { el, note, userText } from "./dom.js";
+import { lockNames, locksOf } from "./locks.js";
 import { releaser } from "./releaser.js";
 import { keyOf } from "./steady-rows.js";
 
@@ -56,7 +57,9 @@ function ask(task, failure, reason = "") {
 }
 
 /** @param {Task} task */
-function consequences({ zone, queue, state, holder, lock, attempt, cancel_requested }) {
+function consequences(task) {
+  const { zone, queue, state, holder, attempt, cancel_requested } = task;
+  const locks = locksOf(task).length;
   const isPaused = pausedQueuesOf(zone).includes(queue);
   const pause = isPaused && " Its queue is paused, so no device gets it until that is resumed.";
   if (holder === undefined) {
@@ -79,6 +82,7 @@ function consequences({ zone, queue, state, holder, lock, attempt, cancel_reques
           " because that was requested. No device will be given it again, nor any task that waits for it.",
         )
       : el("p", {}, "The task becomes ready for another device.", pause),
-    lock !== undefined && el("p", {}, "Its lock ", userText(lock), " becomes free at once."),
+    locks === 1 && el("p", {}, "Its lock ", ...lockNames(task), " becomes free at once."),
+    locks > 1 && el("p", {}, "Its locks ", ...lockNames(task), " become free at once."),
   ];
 }

@@ -5,6 +5,7 @@ import { afterEachWrite } from "./confirm.js";
 import { byId, el, fill, inputById, jsonText, note, show, userText } from "./dom.js";
 import { folded, number, printable } from "./format.js";
 import { followLinks, goTo, linkTo } from "./links.js";
+import { capacitiesOf } from "./locks.js";
 import { lookUp, withContents } from "./look-up.js";
 import { poll } from "./poll.js";
 import { arrange, forgetRows, keyOf } from "./steady-rows.js";
@@ -105,8 +106,11 @@ async function contentOf({ tasks, gap, none, limit }, zone, prefix) {
   const isHere = (/** @type {Task} */ task) => !wanted || folded(task.zone) === wanted;
   const elsewhere = tasks.filter((task) => !isHere(task));
   const isForbidden = wanted !== "" && !wanted.startsWith(folded(prefix));
+  const listed = [...tasks.filter(isHere), ...elsewhere].slice(0, MAX_ROWS);
+  const [rows, capacities] = await Promise.all([withContents(listed), capacitiesOf(listed)]);
   return {
-    rows: await withContents([...tasks.filter(isHere), ...elsewhere].slice(0, MAX_ROWS)),
+    rows,
+    capacities,
     unlisted: Math.max(0, tasks.length - MAX_ROWS),
     elsewhere: elsewhere.length,
     gap: isForbidden ? `This token is only for zones whose names begin with '${prefix}'.` : gap,
@@ -117,7 +121,7 @@ async function contentOf({ tasks, gap, none, limit }, zone, prefix) {
 
 /** @param {Awaited<ReturnType<typeof contentOf>>} content
  * @param {ReturnType<typeof arrange>} rows */
-function render({ rows: fresh, unlisted, elsewhere, gap, none, limit }, rows) {
+function render({ rows: fresh, capacities, unlisted, elsewhere, gap, none, limit }, rows) {
   if (rows.length === 0) {
     return gap
       ? [note("problem", `Not known. ${printable(gap)}`)]
@@ -126,6 +130,7 @@ function render({ rows: fresh, unlisted, elsewhere, gap, none, limit }, rows) {
   return [
     gap && note("problem", `${fresh.length > 0 ? "Incomplete" : "Not known"}. ${printable(gap)}`),
     elsewhere > 0 && note("problem", `Found ${number(elsewhere)} outside the zone that you named.`),
+    ...capacities.map((words) => note("quiet", words)),
     limit && note("quiet", limit),
     taskTable(rows, gap !== "", COLUMNS),
     unlisted > 0 && note("quiet", `And ${number(unlisted)} more.`),

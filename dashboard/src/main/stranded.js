@@ -21,10 +21,10 @@ export function showStranded(tasks, gaps) {
   filter.oninput = only.onchange = () => pages.turnTo(0);
   const wanted = folded(filter.value);
   const matching = tasks.filter(
-    ({ state, crash_looping, zone, queue, id, holder, lock, tag, reason }) =>
+    ({ state, crash_looping, zone, queue, id, holder, lock, locks = [], tag, reason }) =>
       (!only.value || [state, crash_looping && "crash_looping"].includes(only.value)) &&
       (!wanted ||
-        [zone, queue, id, holder, lock, tag, reason].some((text) =>
+        [zone, queue, id, holder, lock, ...locks, tag, reason].some((text) =>
           folded(text ?? "").includes(wanted),
         )),
   );

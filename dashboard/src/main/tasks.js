@@ -2,6 +2,7 @@ import { lastNodeTimeMs } from "./api.js";
 import { badge, el, moment, oldMark, table, userText } from "./dom.js";
 import { duration } from "./format.js";
 import { awaited, historyButton, TONES } from "./history.js";
+import { lockNames } from "./locks.js";
 import { releaseButton } from "./release.js";
 import { isGap } from "./steady-rows.js";
 import { setLink } from "./task-set.js";
@@ -32,7 +33,7 @@ export function taskTable(rows, isPartial, extraColumns = []) {
     { title: "Zone", cell: ({ zone }) => userText(zone) },
     { title: "Task", cell: ({ id }) => userText(id) },
     { title: "Holder", cell: ({ holder }) => userText(holder) },
-    { title: "Lock", cell: ({ lock }) => userText(lock) },
+    { title: "Lock", cell: (task) => el("span", {}, ...lockNames(task)) },
     {
       title: "Reason",
       cell: (task) =>

@@ -135,6 +135,18 @@ test("a search says that a pallet may have more waiting tasks, in view on a smal
   assert.ok(y >= 0 && y + height <= SMALL_PHONE.viewport.height, `its first row is at ${y}`);
 });
 
+test("a search finds tasks by any of their locks, and says that an aisle is closed", async (t) => {
+  enqueue("aisles", 2, "--lock", "pallet-y", "--lock", "aisle-y");
+  cluster.run("configure", "aisles", "--lock", "aisle-y", "--capacity", "0");
+  const page = await open(t, "");
+  await sees(page, "#glance", "Dead tasks");
+
+  await find(page, "aisle-y");
+
+  await sees(page, "#found", "The lock aisle-y in aisles is closed. Holders: 0.");
+  await sees(page, "#found tbody", "pallet-y, aisle-y");
+});
+
 test("on a phone, controls fit a finger and graphs their tiles", async (t) => {
   const page = await open(t, "", SMALL_PHONE);
   const tile = page.locator(".tile:has(svg)", { hasText: "99th" });

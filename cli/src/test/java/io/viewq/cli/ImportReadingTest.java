@@ -186,7 +186,6 @@ class ImportReadingTest extends CommandTest {
     "Priorität,priority",
     "proirity level,priority",
     "Pallet Lock,lock",
-    "locks,lock",
     "lokc,lock",
     "LOCKNAME,lock",
     "lock_id,lock",
@@ -803,6 +802,28 @@ class ImportReadingTest extends CommandTest {
       })
   void anExactSumIsNoTaskUnderAVagueLabelOrAtTheEnd(String table) {
     assertRefused(headed(table), "line 4: It looks like a total", "--literal", "1 row is bad");
+  }
+
+  @Test
+  void locksComeFromSeveralColumnsOrFromAList() throws IOException {
+    String table = "id,aisle,locks\no1,a7,p1\no2,NULL,\"[\"\"p2\"\", \"\"p3\"\"]\"\no3,,\n";
+
+    assertThat(sent(table, "--map=aisle=locks"))
+        .map(NewTask::getLocksList)
+        .containsExactly(List.of("a7", "p1"), List.of("p2", "p3"), List.of());
+  }
+
+  @Test
+  void eachOfARowsLocksIsCheckedAsALockIs() {
+    String first = "{\"payload\": 1, \"locks\": [\"p1\", \"a7\"]}\n";
+
+    assertRefused(
+        check(first + first.replace("a7", "A7"), "--format=jsonl"), "'A7' looks like 'a7'");
+    assertRefused(check(first.replace("a7", "TBD"), "--format=jsonl"), "all such rows would share");
+    assertRefused(check(first.replace("a7", "p1"), "--format=jsonl"), "has 'p1' twice");
+    assertRefused(check("id,locks\no1,p1;a7\n"), "may be one name or several");
+    assertRefused(check("id,lock,locks\no1,p1,a7\n"), "either `lock` or `locks`");
+    assertRefused(check("id,aisle,lock\no1,a7,p1\n", "--map=aisle=lock"), "COLUMN=locks");
   }
 
   @Test

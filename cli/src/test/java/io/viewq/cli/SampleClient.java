@@ -46,6 +46,12 @@ final class SampleClient implements AutoCloseable {
     /** Returns it without what a restart or other wording may change, or that release left out. */
     Answer essence(String release) {
       ObjectNode rest = (ObjectNode) body.deepCopy();
+      if (rest.has("holders")) { // Before 0.5.0, a lock had at most its one `task`.
+        assertThat(rest.remove("capacity").intValue()).isOne();
+        assertThat(rest.remove("held").intValue()).isEqualTo(rest.has("task") ? 1 : 0);
+        assertThat(rest.remove("holders").path(0).path("id"))
+            .isEqualTo(rest.path("task").path("id"));
+      }
       if (release.equals("0.1.0") || release.equals("6ff92d9")) {
         removeEpisodes(rest);
         if (rest.has("outcome")) {

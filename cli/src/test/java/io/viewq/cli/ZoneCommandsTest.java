@@ -125,6 +125,18 @@ class ZoneCommandsTest extends CommandTest {
   }
 
   @Test
+  void configureTakesAQueueOrALockWithItsCapacity() {
+    viewq("configure dock --lock aisle --capacity 0");
+
+    assertThat(node.lastRequest.getWrite().getConfigure())
+        .isEqualTo(Configure.newBuilder().setLock("aisle").setCapacity(0).build());
+    for (String rest :
+        List.of("", " --lock aisle", " pick --capacity 2", " pick --lock a --capacity 2")) {
+      assertThat(viewq("configure dock" + rest).exitCode()).as(rest).isEqualTo(2);
+    }
+  }
+
+  @Test
   void anOptionTakesANameThatBeginsWithADash() {
     viewq("enqueue dock pick 1 --id=-Vq3 --lock -hP7");
 

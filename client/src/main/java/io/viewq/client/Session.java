@@ -259,8 +259,21 @@ public final class Session {
 
   /** Changes the named settings of a queue; the result is all of them. */
   public Operation<QueueSettings> configure(Configure configure) {
+    if (configure.hasLock()) {
+      throw new IllegalArgumentException("give a lock's capacity to setCapacity()");
+    }
     return operation(
         Write.newBuilder().setConfigure(configure), reply -> reply.getConfigured().getSettings());
+  }
+
+  /**
+   * Sets how many tasks may hold a lock at once. The default is 1, and 0 closes it. Lowering it
+   * evicts nobody.
+   */
+  public Operation<Integer> setCapacity(String lock, int capacity) {
+    return operation(
+        Write.newBuilder().setConfigure(Configure.newBuilder().setLock(lock).setCapacity(capacity)),
+        reply -> reply.getConfigured().getCapacity());
   }
 
   /** Prepares any command, with the whole reply as its result. The session supplies the ID. */

@@ -3,6 +3,7 @@ package io.viewq.client;
 import io.viewq.protocol.wire.Failure;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.TaskState;
+import java.util.List;
 import java.util.Optional;
 
 /** The task is unknown or unavailable, or the token is stale. Nothing changed. */
@@ -17,6 +18,11 @@ public final class TaskException extends ViewqException {
   public Optional<TaskState> state() {
     Failure failure = reply().getFailure();
     return failure.hasState() ? Optional.of(failure.getState()) : Optional.empty();
+  }
+
+  /** Returns those of an unavailable task's locks that have no place left. */
+  public List<String> locks() {
+    return reply().getFailure().getLocksList();
   }
 
   /** Returns the worker that holds an unavailable task or its lock. */

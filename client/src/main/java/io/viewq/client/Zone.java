@@ -1,6 +1,7 @@
 package io.viewq.client;
 
 import io.viewq.client.engine.Engine;
+import io.viewq.protocol.LockFields;
 import io.viewq.protocol.wire.ClaimedTask;
 import io.viewq.protocol.wire.Event;
 import io.viewq.protocol.wire.EventPage;
@@ -197,12 +198,20 @@ public final class Zone {
   }
 
   /**
-   * Reads the task with which a lock is held, which names its holder. Empty if the lock is free.
+   * Reads the task that has held a lock for the longest, which names its holder. Empty if the lock
+   * is free.
    */
   public Call<Optional<TaskInfo>> lock(String lock) {
     return call(
         request().setGetLock(GetLock.newBuilder().setLock(lock)),
         reply -> Optional.of(reply.getLock()).filter(LockInfo::hasTask).map(LockInfo::getTask));
+  }
+
+  /** Reads a lock's capacity, and the tasks that hold it. */
+  public Call<LockInfo> lockInfo(String lock) {
+    return call(
+        request().setGetLock(GetLock.newBuilder().setLock(lock)),
+        reply -> LockFields.withHolders(reply.getLock()));
   }
 
   Request.Builder request() {

@@ -2,6 +2,7 @@ package io.viewq.importer;
 
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
+import io.viewq.protocol.LockFields;
 import io.viewq.protocol.wire.NewTask;
 import java.io.IOException;
 import java.util.Arrays;
@@ -30,8 +31,8 @@ final class Clashes {
    */
   private static final long SPELLING_BITS = 0xFF_FFFF;
 
-  /** What is kept of a row. A hash is 0 if the row has no such name. */
-  record Hashes(long id, long lock) {}
+  /** What is kept of a row. The id's hash is 0 if the row has none. */
+  record Hashes(long id, List<Long> locks) {}
 
   /** Names clash only if these are equal. The zone is empty for the names of zones and queues. */
   private record Look(Field field, String zone, String text) {
@@ -58,23 +59,30 @@ final class Clashes {
   Hashes hashesOf(String zone, NewTask task) {
     return new Hashes(
         task.hasId() ? look(Field.ID, zone, task.getId()).hash() : 0,
-        task.hasLock()
-            ? (look(Field.LOCK, zone, task.getLock()).hash() & ~SPELLING_BITS)
-                | (HASHER.hashCharsToLong(task.getLock()) & SPELLING_BITS)
-            : 0);
+        hashesOfLocks(zone, LockFields.of(task)));
+  }
+
+  private List<Long> hashesOfLocks(String zone, List<String> names) {
+    Long[] hashes = new Long[names.size()];
+    for (int i = 0; i < hashes.length; i++) {
+      hashes[i] =
+          (look(Field.LOCK, zone, names.get(i)).hash() & ~SPELLING_BITS)
+              | (HASHER.hashCharsToLong(names.get(i)) & SPELLING_BITS);
+    }
+    return List.of(hashes);
   }
 
   /** The same for a row that can clash only with one of the very same id. */
   static Hashes hashesOfLiteral(String zone, NewTask task) {
-    return new Hashes(task.hasId() ? new Look(Field.ID, zone, task.getId()).hash() : 0, 0);
+    return new Hashes(task.hasId() ? new Look(Field.ID, zone, task.getId()).hash() : 0, List.of());
   }
 
   void add(Hashes row) {
     if (row.id() != 0) {
       ids.add(row.id());
     }
-    if (row.lock() != 0) {
-      locks.add(row.lock());
+    for (long lock : row.locks()) {
+      locks.add(lock);
     }
   }
 
@@ -109,8 +117,11 @@ final class Clashes {
             if (suspectIds.contains(hashes.id())) {
               compare(look(Field.ID, zone, task.getId()), new Use(task.getId(), row.line()));
             }
-            if (suspectLocks.contains(hashes.lock() & ~SPELLING_BITS)) {
-              compare(look(Field.LOCK, zone, task.getLock()), new Use(task.getLock(), row.line()));
+            List<String> names = LockFields.of(task);
+            for (int i = 0; i < names.size(); i++) {
+              if (suspectLocks.contains(hashes.locks().get(i) & ~SPELLING_BITS)) {
+                compare(look(Field.LOCK, zone, names.get(i)), new Use(names.get(i), row.line()));
+              }
             }
           }
         });

@@ -19,6 +19,8 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeSet;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -33,6 +35,8 @@ import tools.jackson.core.io.JsonStringEncoder;
 final class Columns {
   private static final Pattern OTHER_DELIMITER = Pattern.compile("[,;|\t]");
 
+  private static final Pattern JSON_ARRAY = Pattern.compile("(?s)\\s*\\[\\s*[\"\\]].*");
+
   private static final int USUAL_PAYLOAD_CHARS = 256;
 
   private final long headerLine;
@@ -40,6 +44,9 @@ final class Columns {
   private final Destination defaults;
   private final Map<Field, Integer> taskFields = new EnumMap<>(Field.class);
   private final SequencedMap<String, Integer> payloadFields = new LinkedHashMap<>();
+
+  /** Unlike any other field, {@code locks} may be filled from several. */
+  private final SortedSet<Integer> lockColumns = new TreeSet<>();
 
   /** The columns whose use an option has settled. */
   private final Set<Integer> settled = new HashSet<>();
@@ -122,9 +129,10 @@ final class Columns {
     String after = cell(Field.AFTER, cells);
     if (after != null) {
       task.addAllAfter(
-          after.strip().matches("(?s)\\[\\s*[\"\\]].*")
-              ? TaskLine.readAfter(after)
-              : List.of(after));
+          JSON_ARRAY.matcher(after).matches() ? TaskLine.readAfter(after) : List.of(after));
+    }
+    for (int column : lockColumns) {
+      task.addAllLocks(locksIn(column < cells.size() ? cells.get(column) : ""));
     }
     return new Source.Parsed(
         cell(Field.ZONE, cells),
@@ -132,6 +140,18 @@ final class Columns {
         task,
         cell(Field.PRIORITY, cells),
         cell(Field.DELAY_MS, cells));
+  }
+
+  /** A list that was taken for one name would lock nothing that other tasks need. */
+  private static List<String> locksIn(String cell) throws InvalidRequestException {
+    if (JSON_ARRAY.matcher(cell).matches()) {
+      return TaskLine.readLocks(cell);
+    } else if (OTHER_DELIMITER.matcher(cell).find() || cell.startsWith("[")) {
+      throw invalid(
+          "`locks` is '%s', which may be one name or several. Write it as a JSON array, such as [\"a\", \"b\"]."
+              .formatted(cell));
+    }
+    return cell.isEmpty() ? List.of() : List.of(cell);
   }
 
   /** A warehouse's own column Zone, of freezers and docks, would override all of --zone. */
@@ -174,7 +194,15 @@ final class Columns {
   }
 
   private void fill(Field field, int column) {
-    checkOnly(field.toString(), taskFields.put(field, column), column);
+    if (field == Field.LOCKS) {
+      lockColumns.add(column);
+    } else if (field == Field.LOCK && taskFields.containsKey(field)) {
+      throw refusal(
+          "Columns %d and %d are both `lock`. If a task needs both, give each to --map 'COLUMN=locks'. Otherwise rename one, or give its number to --ignore."
+              .formatted(taskFields.get(field) + 1, column + 1));
+    } else {
+      checkOnly(field.toString(), taskFields.put(field, column), column);
+    }
   }
 
   private void keep(int column) {

@@ -17,6 +17,7 @@ public enum Field {
   PRIORITY("pri|prio|prty|prior[iy].+|.+priority|urgency"),
   DELAY_MS("delay.*|.+delay(ms)?"),
   LOCK("lock(ed|ing|id|key|name|no|nr)|(pallet|bin|task|resource)lock.*|mutex|sperre|verrou"),
+  LOCKS(""),
   TAG("(task|wave)tags?|t+a+g+s?|tga|atg|tg|ta[fhv]|t[qsz]g|tag(id|name)"),
   AFTER(
       "(run|start|come|do|only)s?after|deps|depend(ent|ant|ing|s)?((up)?on)?|wait(s|ing)?(for|on)|await"
@@ -72,7 +73,9 @@ public enum Field {
 
   /** Returns whether the heading, or a word of it, is this field's name, misspelt or reworded. */
   private boolean resembles(String heading) {
-    if (this == AFTER) {
+    if (this == LOCKS) {
+      return false; // Such a heading resembles LOCK.
+    } else if (this == AFTER) {
       // It is an ordinary word in a heading, such as Ship after.
       String whole = AFTER_SUFFIX.matcher(Spelling.letters(heading)).replaceFirst("");
       return !UNRELATED.matcher(whole).matches()

@@ -26,7 +26,7 @@ public final class Summary {
     rows++;
     withId += task.hasId() ? 1 : 0;
     withPriority += hasPriority ? 1 : 0;
-    withLock += task.hasLock() ? 1 : 0;
+    withLock += task.hasLock() || task.getLocksCount() > 0 ? 1 : 0;
     return tasks.merge(destination, 1L, Long::sum) == 1;
   }
 

@@ -128,6 +128,11 @@ public final class Values {
       Optional.ofNullable(name(Field.LOCK, task.getLock()))
           .ifPresentOrElse(task::setLock, task::clearLock);
     }
+    List<String> locks = List.copyOf(task.getLocksList());
+    task.clearLocks();
+    for (String lock : locks) {
+      Optional.ofNullable(name(Field.LOCK, lock)).ifPresent(task::addLocks);
+    }
     if (task.hasTag()) {
       Optional.ofNullable(name(Field.TAG, task.getTag()))
           .ifPresentOrElse(task::setTag, task::clearTag);

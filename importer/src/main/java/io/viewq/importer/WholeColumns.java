@@ -1,5 +1,6 @@
 package io.viewq.importer;
 
+import io.viewq.protocol.LockFields;
 import io.viewq.protocol.wire.NewTask;
 import java.util.Map;
 import java.util.TreeMap;
@@ -62,13 +63,17 @@ final class WholeColumns {
 
   void add(NewTask task, long line) {
     ids.add(task.getId(), line);
-    locks.add(task.getLock(), line);
-    hasLockOne |= task.getLock().equals("1");
-    if (task.hasLock() && !hasLockThatIsNoFlag) {
-      hasLockThatIsNoFlag = !FLAG.matcher(task.getLock()).matches();
-      firstFlagLines.putIfAbsent(task.getLock(), line);
+    LockFields.of(task).forEach(lock -> addLock(lock, line));
+  }
+
+  private void addLock(String lock, long line) {
+    locks.add(lock, line);
+    hasLockOne |= lock.equals("1");
+    if (!hasLockThatIsNoFlag) {
+      hasLockThatIsNoFlag = !FLAG.matcher(lock).matches();
+      firstFlagLines.putIfAbsent(lock, line);
     }
-    if (task.getLock().equals("0") && zeroLocks++ == 0) {
+    if (lock.equals("0") && zeroLocks++ == 0) {
       firstZeroLockLine = line;
     }
   }

@@ -22,6 +22,9 @@ public final class TaskLine {
   private static final Shape<WireWriter> ONLY_AFTER =
       Shape.<WireWriter>empty().required("after", Commands::readAfter);
 
+  private static final Shape<WireWriter> ONLY_LOCKS =
+      Shape.<WireWriter>empty().required("locks", Commands::readLocks);
+
   private final WireWriter fields;
   private final NewTask.Builder task = NewTask.newBuilder();
   private @Nullable String zone;
@@ -43,11 +46,20 @@ public final class TaskLine {
 
   /** Reads a JSON array of ids. */
   public static List<String> readAfter(String array) throws InvalidRequestException {
-    CharBuffer json = CharBuffer.wrap(("{\"after\":" + array + "}").toCharArray());
+    return readOnly("after", ONLY_AFTER, array).getAfterList();
+  }
+
+  /** Reads a JSON array of locks. */
+  public static List<String> readLocks(String array) throws InvalidRequestException {
+    return readOnly("locks", ONLY_LOCKS, array).getLocksList();
+  }
+
+  private static NewTask.Builder readOnly(String field, Shape<WireWriter> shape, String value)
+      throws InvalidRequestException {
+    CharBuffer json = CharBuffer.wrap(("{\"" + field + "\":" + value + "}").toCharArray());
     return merge(
-            JsonBody.read("`after`", json, ONLY_AFTER, new WireWriter(array.length())),
-            NewTask.newBuilder())
-        .getAfterList();
+        JsonBody.read("`" + field + "`", json, shape, new WireWriter(value.length())),
+        NewTask.newBuilder());
   }
 
   private static NewTask.Builder merge(WireWriter fields, NewTask.Builder task) {

@@ -66,8 +66,8 @@ public final class EnqueueCommand extends WriteCommand {
   @Option(
       names = "--lock",
       paramLabel = "NAME",
-      description = "Of the zone's tasks with this lock, one is held at a time.")
-  private Optional<String> lock;
+      description = "Be held only while this lock has a place. May be repeated.")
+  private List<String> locks = new ArrayList<>();
 
   @Option(names = "--tag", paramLabel = "NAME", description = "Such as that of their wave.")
   private Optional<String> tag;
@@ -93,7 +93,11 @@ public final class EnqueueCommand extends WriteCommand {
     NewTask.Builder task = NewTask.newBuilder().setPriority(priority).setDelayMs(delay.toMillis());
     id.ifPresent(task::setId);
     task.addAllAfter(after);
-    lock.ifPresent(task::setLock);
+    if (locks.size() == 1) {
+      task.setLock(locks.getFirst());
+    } else {
+      task.addAllLocks(locks);
+    }
     tag.ifPresent(task::setTag);
     replyTo.ifPresent(task::setReplyTo);
     Enqueue.Builder enqueue =

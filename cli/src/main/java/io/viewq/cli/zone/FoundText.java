@@ -2,6 +2,7 @@ package io.viewq.cli.zone;
 
 import io.viewq.admin.text.Terminal;
 import io.viewq.cli.text.Table;
+import io.viewq.protocol.LockFields;
 import io.viewq.protocol.wire.Found;
 import io.viewq.protocol.wire.QueueInfo;
 import io.viewq.protocol.wire.TaskInfo;
@@ -49,7 +50,7 @@ final class FoundText {
                     task.getState(),
                     task.getAttempt(),
                     task.getHolder(),
-                    task.getLock(),
+                    String.join(", ", LockFields.of(task)),
                     task.getReason()));
     return table;
   }

@@ -3,6 +3,7 @@ package io.viewq.cli.zone;
 import io.viewq.admin.text.Terminal;
 import io.viewq.client.ViewqClient;
 import io.viewq.protocol.Limits;
+import io.viewq.protocol.LockFields;
 import io.viewq.protocol.wire.Found;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Search;
@@ -80,9 +81,9 @@ public abstract class NameCommand extends ReplyCommand {
     @Override
     boolean isWanted(TaskInfo task) {
       return task.hasHolder()
-          && task.hasLock()
           && Terminal.readingsOf(lock).stream()
-              .anyMatch(name -> new TypedName(name).matches(task.getLock()));
+              .anyMatch(
+                  name -> LockFields.of(task).stream().anyMatch(new TypedName(name)::matches));
     }
   }
 

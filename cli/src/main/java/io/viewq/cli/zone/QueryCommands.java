@@ -122,7 +122,7 @@ public final class QueryCommands {
   }
 
   /** {@code viewq lock}. */
-  @Command(name = "lock", description = "Tells who holds a lock in one zone, and with which task.")
+  @Command(name = "lock", description = "Tells who holds a lock in one zone, and its capacity.")
   public static final class LockCommand extends ZoneCommand {
     @Parameters(index = "1", paramLabel = "LOCK")
     private String lock;

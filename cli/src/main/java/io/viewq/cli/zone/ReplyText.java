@@ -3,6 +3,7 @@ package io.viewq.cli.zone;
 import io.viewq.admin.text.Terminal;
 import io.viewq.cli.text.Table;
 import io.viewq.cluster.config.Durations;
+import io.viewq.protocol.LockFields;
 import io.viewq.protocol.Times;
 import io.viewq.protocol.wire.Changed;
 import io.viewq.protocol.wire.ClaimedTask;
@@ -61,7 +62,7 @@ final class ReplyText {
       case UPDATED -> line(reply.getUpdated() + " updated");
       case RELEASED -> line(reply.getReleased() + " released");
       case TAG -> tag(reply.getTag());
-      case LOCK -> lock(reply.getLock());
+      case LOCK -> lock(LockFields.withHolders(reply.getLock()));
       case FOUND -> FoundText.print(out, reply.getFound());
       case HISTORY -> EventText.printHistory(out, reply.getHistory().getEventsList());
       case EVENTS -> EventText.printFeed(out, reply.getEvents().getEventsList());
@@ -100,7 +101,7 @@ final class ReplyText {
           task.getPriority(),
           task.getAttempt(),
           duration(task.getLeaseMs()),
-          task.getLock(),
+          String.join(", ", LockFields.of(task)),
           task.getPayload().toStringUtf8());
     }
     table.print(out);
@@ -120,7 +121,21 @@ final class ReplyText {
   }
 
   private void lock(LockInfo lock) {
-    if (lock.hasTask()) {
+    if (lock.getCapacity() != 1 || lock.getHeld() > 1) {
+      line(capacityOf(lock.getLock(), lock.getCapacity()) + " Holders: " + lock.getHeld() + ".");
+      if (lock.hasTask()) {
+        Table table = new Table("TASK", "QUEUE", "STATE", "HOLDER", "LOCK");
+        for (TaskInfo task : lock.getHoldersList()) {
+          table.row(
+              task.getId(),
+              task.getQueue(),
+              task.getState(),
+              task.getHolder(),
+              String.join(", ", LockFields.of(task)));
+        }
+        table.print(out);
+      }
+    } else if (lock.hasTask()) {
       line("%s is held by %s.".formatted(lock.getLock(), lock.getTask().getHolder()));
       task(lock.getTask());
     } else {
@@ -166,7 +181,15 @@ final class ReplyText {
     line(Terminal.word(changed.getState()) + (isPending ? ", cancel requested" : ""));
   }
 
+  private static String capacityOf(String lock, int capacity) {
+    return lock + (capacity == 0 ? " is closed." : " has a capacity of " + capacity + ".");
+  }
+
   private void configured(Configured configured) {
+    if (configured.hasLock()) {
+      line(capacityOf(configured.getLock(), configured.getCapacity()));
+      return;
+    }
     QueueInfo.Builder queue =
         QueueInfo.newBuilder()
             .setQueue(configured.getQueue())
@@ -195,7 +218,7 @@ final class ReplyText {
         .row("attempt", task.getAttempt())
         .row("holder", task.getHolder())
         .row("resumed", resumed(task))
-        .row("lock", task.getLock())
+        .row("lock", String.join(", ", LockFields.of(task)))
         .row("tag", task.getTag())
         .row("cancel requested", task.getCancelRequested())
         .row("reason", task.getReason())
@@ -217,7 +240,7 @@ final class ReplyText {
           task.getPriority(),
           task.getAttempt(),
           task.getHolder(),
-          task.getLock(),
+          String.join(", ", LockFields.of(task)),
           shortened(task.getPayload().toStringUtf8()));
     }
     table.print(out);

@@ -1,5 +1,7 @@
 package io.viewq.cli.zone;
 
+import static io.viewq.admin.CommandException.usage;
+
 import io.viewq.protocol.wire.Cancel;
 import io.viewq.protocol.wire.Configure;
 import io.viewq.protocol.wire.OnOverdue;
@@ -49,10 +51,21 @@ public final class SupervisorCommands {
   }
 
   /** {@code viewq configure}. */
-  @Command(name = "configure", description = "Changes the named settings of a queue.")
+  @Command(
+      name = "configure",
+      description = "Changes the named settings of a queue, or a lock's capacity.")
   public static final class ConfigureCommand extends WriteCommand {
-    @Parameters(index = "1", paramLabel = "QUEUE")
-    private String queue;
+    @Parameters(index = "1", arity = "0..1", paramLabel = "QUEUE")
+    private Optional<String> queue;
+
+    @Option(names = "--lock", paramLabel = "NAME", description = "In place of a queue.")
+    private Optional<String> lock;
+
+    @Option(
+        names = "--capacity",
+        paramLabel = "N",
+        description = "How many tasks may hold that lock at once. 0 closes it, and evicts nobody.")
+    private Optional<Integer> capacity;
 
     @Option(
         names = "--paused",
@@ -90,7 +103,13 @@ public final class SupervisorCommands {
 
     @Override
     Write.Builder write() {
-      Configure.Builder configure = Configure.newBuilder().setQueue(queue);
+      if (queue.isPresent() == lock.isPresent() || lock.isPresent() != capacity.isPresent()) {
+        throw usage("give either a QUEUE, or --lock and --capacity");
+      }
+      Configure.Builder configure = Configure.newBuilder();
+      queue.ifPresent(configure::setQueue);
+      lock.ifPresent(configure::setLock);
+      capacity.ifPresent(configure::setCapacity);
       paused.ifPresent(configure::setPaused);
       lease.map(Duration::toMillis).ifPresent(configure::setLeaseMs);
       maxAttempts.ifPresent(configure::setMaxAttempts);

@@ -1,6 +1,8 @@
 package io.viewq.client.worker;
 
+import io.viewq.protocol.LockFields;
 import io.viewq.protocol.wire.ClaimedTask;
+import java.util.Collections;
 import java.util.concurrent.CountDownLatch;
 import org.jspecify.annotations.Nullable;
 
@@ -15,6 +17,12 @@ final class HeldTask {
   volatile @Nullable StopReason told;
   ClaimedTask task;
   long renewAt;
+
+  /** The highest token that the worker knew of as it last asked for a renewal. */
+  long askedAfterToken;
+
+  /** The same for the last renewal that succeeded: it was still held after that token's claim. */
+  long heldAfterToken;
 
   /** By {@link LeaseClock#awake}, when any other process that had the task must have halted. */
   long othersHaltBy;
@@ -75,8 +83,25 @@ final class HeldTask {
     renewAt = Math.min(askedAt + leaseMillis / 3, nextHeartbeat);
   }
 
+  /**
+   * Two tasks with one lock either are both held, which its capacity may allow, or the older is
+   * lost. They clash until that one has been shown to outlast the other's claim.
+   */
   boolean clashesWith(HeldTask other) {
     return task.getId().equals(other.task.getId())
-        || (task.hasLock() && task.getLock().equals(other.task.getLock()));
+        || isInDoubtBeside(other)
+        || other.isInDoubtBeside(this);
+  }
+
+  /** Has its next renewal come at once, if that could end a clash. */
+  void renewSoonBeside(HeldTask other, long now) {
+    if (isInDoubtBeside(other) && askedAfterToken < other.task.getToken()) {
+      renewAt = Math.min(renewAt, now + 1);
+    }
+  }
+
+  private boolean isInDoubtBeside(HeldTask newer) {
+    return Math.max(task.getToken(), heldAfterToken) < newer.task.getToken()
+        && !Collections.disjoint(LockFields.of(task), LockFields.of(newer.task));
   }
 }

@@ -330,6 +330,8 @@ final class WorkerLoop {
     } else if (task.isRunning || !isStopping) { // A begun task waits for the next start.
       if (isDue && mayStart(task, now)) {
         startHandler(task);
+      } else if (!task.isRunning) {
+        askAboutClashes(task, now);
       }
       renewIfDue(open, task, now);
     }
@@ -340,6 +342,15 @@ final class WorkerLoop {
     return task.sureUntil - now > task.leaseMillis / 3
         && running() < plan.concurrency
         && held.stream().noneMatch(other -> other.isRunning && other.clashesWith(task));
+  }
+
+  private void askAboutClashes(HeldTask task, long now) {
+    for (HeldTask other : held) {
+      if (other.isRunning) {
+        other.renewSoonBeside(task, now);
+        task.renewSoonBeside(other, now);
+      }
+    }
   }
 
   private void startHandler(HeldTask task) {
@@ -381,6 +392,7 @@ final class WorkerLoop {
     for (ClaimedTask each : claimed) {
       HeldTask task = new HeldTask(each, each.getLeaseMs());
       task.noteLease(askedAt, clock.now() + plan.heartbeatMillis);
+      task.heldAfterToken = claimed.get(claimed.size() - 1).getToken();
       noteAlone(task, each);
       held.add(task);
       hasClaimed = true;
@@ -393,6 +405,8 @@ final class WorkerLoop {
     }
     task.renewAt = now + RETRY_MILLIS;
     ClaimedTask renewed = task.task;
+    long newestToken = held.stream().mapToLong(it -> it.task.getToken()).max().orElseThrow();
+    task.askedAfterToken = newestToken;
     Extend.Builder extend =
         Extend.newBuilder().setTask(task.task.getId()).setToken(task.task.getToken());
     // A shorter lease than the one that it waits out would let a third process start too soon.
@@ -405,6 +419,7 @@ final class WorkerLoop {
             task.tell(StopReason.CANCELLED);
           }
           task.noteLease(now, clock.now() + plan.heartbeatMillis);
+          task.heldAfterToken = Math.max(task.heldAfterToken, newestToken);
           noteAlone(task, renewed);
         });
   }

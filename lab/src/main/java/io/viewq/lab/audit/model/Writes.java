@@ -170,7 +170,7 @@ final class Writes {
   /** Leaves out of a reply what is checked elsewhere, and what the API leaves open. */
   private static Reply gist(Write write, Reply reply) {
     if (reply.hasFailure()) {
-      return failure(reply.getFailure().toBuilder().clearMessage().clearHolder());
+      return failure(reply.getFailure().toBuilder().clearMessage().clearHolder().clearLocks());
     }
     if (reply.hasCompleted() && reply.getCompleted().hasNext() == write.getComplete().hasNext()) {
       return changed(COMPLETED);
