@@ -82,12 +82,14 @@ class PromoteTest extends InProcessClusterScenario {
   }
 
   @Test
-  void aFalseAlarmIsUndoneWithAllThatTheSiteDidMeanwhile() throws Exception {
+  void aFalseAlarmIsUndoneWithTheSplitAndTheTaskInItsGap() throws Exception {
     addStandby();
     cluster.crash(3);
+    succeed(cluster.viewq("zone move wh01-a"));
     cluster.enqueue("wh01-a");
     cluster.crash(2);
     cluster.start(3);
+    await(() -> cluster.mapAt(3).splits().equals(cluster.mapAt(1).splits()));
     await(() -> cluster.get(3, "/v1/node/report").path("copies").size() == 2);
     succeed(cluster.viewq("standby promote wh01 --yes"));
     assertThat(cluster.readyIn("wh01-a", 3)).isOne();
@@ -97,7 +99,7 @@ class PromoteTest extends InProcessClusterScenario {
     cluster.crash(2);
     cluster.start(2);
     succeed(cluster.viewq("resume --site=wh01"));
-    await(() -> cluster.get(2, "/v1/node/report").path("copies").size() == 2);
+    await(() -> cluster.get(2, "/v1/node/report").path("copies").size() == 3);
 
     assertFails("standby promote wh01 --to=wh01 --yes", ExitCode.REFUSED, "--force");
     assertThat(keptOfZone("standby promote wh01 --to=wh01 --yes --force --json")).isEqualTo(kept);

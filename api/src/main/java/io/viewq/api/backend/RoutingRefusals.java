@@ -28,6 +28,11 @@ public final class RoutingRefusals {
           ErrorCode.NO_QUORUM,
           "The group's old nodes are not fenced, and may still give out its tasks. Retry once 'viewq"
               + " status' shows that they are, or use 'viewq resume --old-nodes-stopped'.");
+  public static final Reply LATER_ERA =
+      retry(
+          ErrorCode.NO_QUORUM,
+          "The session or cursor is from a later era than this node knows, so its site may have been"
+              + " promoted elsewhere. Retry with the same operation ID, at the standby's nodes if you can.");
   public static final Reply OUTCOME_UNKNOWN =
       retry(
           ErrorCode.OUTCOME_UNKNOWN,

@@ -67,6 +67,7 @@ public final class Host {
   private final RunningReplicas running;
   private final Mover mover;
   private final HealthCheck healthCheck;
+  private final LaterEras laterEras;
   private volatile boolean isRetiring;
 
   /** Recovers every group from storage, blocking. The threads must not have started. */
@@ -74,6 +75,7 @@ public final class Host {
     this.node = node;
     Scheduler loop = node.threads().ordering();
     ordering = new OrderingThread(node);
+    laterEras = new LaterEras(node.directory());
     applying =
         new ApplyResources(
             node.threads(),
@@ -162,6 +164,10 @@ public final class Host {
   /** See {@link io.viewq.node.directory.MapSource#isFenced}. */
   public boolean isFenced() {
     return node.directory().isFenced();
+  }
+
+  LaterEras laterEras() {
+    return laterEras;
   }
 
   /** Whether old nodes may still serve an earlier era of that group. */

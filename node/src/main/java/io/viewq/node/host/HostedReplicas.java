@@ -68,6 +68,8 @@ public record HostedReplicas(Host host) implements LocalReplicas {
       caller.reply(RoutingRefusals.NO_QUORUM);
     } else if (request.kind() == Request.KindCase.RESUME && host.isUnfenced(group)) {
       caller.reply(RoutingRefusals.UNFENCED);
+    } else if (host.laterEras().doubts(hosted, request)) {
+      caller.reply(RoutingRefusals.LATER_ERA);
     } else if (!hosted.offer(request, caller)) {
       caller.reply(RoutingRefusals.OVERLOADED);
     }

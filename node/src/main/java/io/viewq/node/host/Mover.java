@@ -173,7 +173,7 @@ final class Mover {
         group ->
             stored.remove(group)
                 || (!running.splitter().awaitsFork(map, group)
-                    && !running.copies().mayYetFork(group)));
+                    && !running.copies().mayYetFork(map, group)));
   }
 
   /**

@@ -165,9 +165,13 @@ public final class RunningCopies {
   }
 
   /** Whether a copy that is about to become a replica may yet fork that group. */
-  boolean mayYetFork(int child) {
-    return map.splitOf(child)
-        .filter(split -> map.group(split.parent()).owesEra() && isMovingHere(split.parent()))
+  boolean mayYetFork(Topology saved, int child) {
+    return saved
+        .splitOf(child)
+        .filter(
+            split ->
+                saved.group(split.parent()).owesEra()
+                    && saved.replicasOf(split.parent()).contains(node.self()))
         .filter(
             split -> running.isReserved(split.parent()) && running.group(split.parent()) == null)
         .isPresent();
@@ -246,8 +250,12 @@ public final class RunningCopies {
     if (copy.isInstalling() || forking.containsValue(group)) {
       return;
     }
-    if (copy.isFenced() || (Fences.keepsDataOf(map, group) && hosted.asSource().isPresent())) {
+    boolean isKept = Fences.keepsDataOf(map, group) && !copy.isEmpty();
+    if (copy.isFenced() || (isKept && !copy.isFaulty())) {
       endIfNotKept(hosted);
+    } else if (isKept
+        && !hosted.isSetAside("it is faulty, and may be the last that a promotion has")) {
+      return;
     } else if (!covered.contains(group) || (isMovingHere(group) && hosted.asSource().isEmpty())) {
       stop(hosted, _ -> {}, () -> delete(group));
     } else if (isMovingHere(group) && mayHandOver.getAsBoolean()) {

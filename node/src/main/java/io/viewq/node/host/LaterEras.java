@@ -1,0 +1,72 @@
+package io.viewq.node.host;
+
+import io.viewq.cluster.topology.Standbys;
+import io.viewq.cluster.topology.Topology;
+import io.viewq.group.Checkpoint;
+import io.viewq.node.directory.MapSource;
+import io.viewq.state.NamedEra;
+import io.viewq.state.validation.ValidRequest;
+import java.util.BitSet;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+
+/**
+ * Notices clients that have met a later era of a group than this node has. The group may have been
+ * promoted elsewhere while this node is cut off. To tell such a client that its session or cursor
+ * is unknown would have it begin anew, on the old side. For any thread.
+ */
+final class LaterEras {
+  /** Clients choose the eras, so there may be any number. */
+  private static final int MOST_REMEMBERED = 1_000;
+
+  private record Promotable(Topology map, BitSet groups) {}
+
+  private final MapSource directory;
+
+  /** By era, the question that was put to the directory once a client had named it. */
+  private final Map<Long, Long> tickets = new ConcurrentHashMap<>();
+
+  private volatile Promotable promotable;
+
+  LaterEras(MapSource directory) {
+    this.directory = directory;
+    this.promotable = promotableIn(directory.map());
+  }
+
+  /**
+   * Whether the request must wait for the directory's word. If that leaves the replica serving, the
+   * era was another cluster's, or made up.
+   */
+  boolean doubts(HostedGroup group, ValidRequest request) {
+    if (!isPromotable(group.number())) {
+      return false;
+    }
+    Checkpoint own = group.delivered();
+    long era = NamedEra.in(request, own.position());
+    // The position is a moment old, so the replica's own sessions may come out one era ahead.
+    if (era == 0 || era <= own.view().map(it -> it.epoch().era()).orElse(0L) + 1) {
+      return false;
+    }
+    if (tickets.size() >= MOST_REMEMBERED) {
+      tickets.clear();
+    }
+    return !directory.isAnswered(tickets.computeIfAbsent(era, _ -> directory.ask()));
+  }
+
+  @SuppressWarnings("ReferenceEquality") // A map is immutable.
+  private boolean isPromotable(int group) {
+    Promotable known = promotable;
+    Topology map = directory.map();
+    if (known.map() != map) {
+      known = promotableIn(map);
+      promotable = known;
+    }
+    return known.groups().get(group);
+  }
+
+  private static Promotable promotableIn(Topology map) {
+    BitSet groups = new BitSet();
+    Standbys.sitesOf(map).forEach(site -> Standbys.groupsOf(map, site.name()).forEach(groups::set));
+    return new Promotable(map, groups);
+  }
+}

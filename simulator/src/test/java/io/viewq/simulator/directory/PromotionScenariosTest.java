@@ -1,0 +1,251 @@
+package io.viewq.simulator.directory;
+
+import static io.viewq.simulator.directory.PromotionStory.HOST;
+import static io.viewq.simulator.directory.PromotionStory.REPLICAS;
+import static io.viewq.simulator.directory.PromotionStory.SITE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.viewq.cluster.topology.Fence;
+import io.viewq.cluster.topology.Fences;
+import io.viewq.cluster.topology.Topology;
+import io.viewq.group.Status;
+import io.viewq.group.copy.Copy;
+import io.viewq.group.flush.Consent;
+import io.viewq.node.host.Host;
+import io.viewq.simulator.cluster.Node;
+import io.viewq.simulator.core.Trace;
+import io.viewq.simulator.core.World;
+import io.viewq.simulator.directory.DirectoryStory.OldCopies;
+import io.viewq.simulator.directory.TwoErasChecker.Enqueued;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** The directory is on machines 1 to 3, the site on 4 to 6, and its standby on 7 to 9. */
+final class PromotionScenariosTest {
+  private static final String ZONE = SITE + "-dock";
+
+  private final World world = new World(1, Trace.Printing.NONE);
+  private final PromotionStory story = new PromotionStory(world, "");
+  private final Operator operator = story.operator;
+  private final Machines machines = story.machines;
+  private final List<Node> old = story.machinesAt(SITE);
+  private final int group = operator.map().zones().groupOf(ZONE);
+  private List<Enqueued> copied;
+
+  @BeforeEach
+  void copyTheSite() {
+    story.addStandby(REPLICAS);
+    awaitEnqueue();
+    copied = story.awaitCopied();
+    assertThat(copied).isNotEmpty();
+  }
+
+  @Test
+  void bothSidesServeUntilTheyMeetAndTheOldOneKeepsItsWork() {
+    Fence fence = promoteWhileCutOff();
+    story.requireKeptAsTold(fence);
+    story.resume();
+    machines.runFor(10_000);
+    assertThat(reached()).as("resumed behind an open fence").doesNotContain("claim in a new era");
+    story.vouch();
+    story.resume();
+    machines.await("a robot is sent", 60_000, () -> reached().contains("claim in a new era"));
+    machines.await("one strays", 60_000, () -> reached().contains("later session at the old side"));
+    machines.runFor(10_000);
+
+    story.story.reunite();
+
+    story.awaitConfirmed(fence);
+    story.requireGapIsKept(fence);
+    assertThat(reached()).contains("task in the gap", "gap kept");
+    story.story.finish();
+  }
+
+  @Test
+  void aFencedSiteThatRebootsWhileCutOffStaysFenced() {
+    Fence fence = promoteWhileCutOff();
+    story.story.reunite();
+    story.awaitConfirmed(fence);
+
+    machines.cutOff(old);
+    old.forEach(Node::reboot);
+    old.forEach(Node::start);
+    machines.runFor(20_000);
+
+    assertThat(old).allMatch(it -> !it.running().orElseThrow().groups().contains(group));
+    story.requireGapIsKept(fence);
+  }
+
+  @Test
+  void oneOldNodeThatStopsConfirmsNothing() {
+    Fence fence = promoteWhileCutOff();
+    machines.reunite();
+    machines.cutOff(old.subList(1, REPLICAS));
+    machines.await("the first has stopped", 60_000, () -> keptAt(old.getFirst()).isPresent());
+
+    awaitEnqueueOfOldSide();
+
+    machines.runFor(5_000);
+    assertThat(story.latest(fence).state()).isEqualTo(Fence.State.UNFENCED);
+  }
+
+  @Test
+  void theOldSideCannotRecoverOverThePromotion() {
+    Fence fence = promoteWhileCutOff();
+    old.forEach(Node::reboot);
+    old.stream().skip(1).forEach(Node::start);
+    machines.runFor(3_000);
+    old.stream()
+        .skip(1)
+        .forEach(
+            it ->
+                hostOf(it)
+                    .recover(
+                        number -> Optional.of(Consent.TO_NEWEST_LOG).filter(_ -> number == group)));
+    machines.runFor(2_000);
+
+    old.forEach(Node::start);
+    story.story.reunite();
+
+    story.requireKeptAsTold(fence);
+    assertThat(old).allMatch(it -> keptAt(it).isPresent());
+  }
+
+  /** Only the sequencer has learnt that the last entry is stable, and its disk is then lost. */
+  @Test
+  void anUndoingKeepsWhatNoSurvivorKnewToBeStable() {
+    Fence fence = promoteWhileCutOff();
+    Node sequencer =
+        old.stream()
+            .filter(it -> hostOf(it).group(group).status().role() == Status.Role.SEQUENCER)
+            .findAny()
+            .orElseThrow();
+    int known = story.enqueuedIn(ZONE, it -> it.era() == 0).size();
+    assertThat(
+            world
+                .scheduler()
+                .runUntil(() -> story.enqueuedIn(ZONE, it -> it.era() == 0).size() > known, 60_000))
+        .isTrue();
+    old.forEach(Node::reboot);
+    sequencer.wipe();
+    machines.reunite();
+    // One at a time, or they would form a view first.
+    for (Node survivor : old.stream().filter(it -> !it.equals(sequencer)).toList()) {
+      survivor.start();
+      machines.await("it is fenced", 60_000, () -> keptAt(survivor).isPresent());
+    }
+    sequencer.start();
+    story.awaitConfirmed(fence);
+    story.requireGapIsKept(fence);
+    long last = story.enqueuedIn(ZONE, it -> it.era() == 0).getLast().position();
+    assertThat(old.stream().flatMap(it -> keptAt(it).stream()))
+        .hasSize(2)
+        .allMatch(it -> it.fenced().orElseThrow().surePosition() < last);
+
+    story.recover(story.promote(SITE).orElseThrow());
+
+    story.requireOldSideIsBack(fence);
+  }
+
+  @Test
+  void aChildWhoseSplitLiesInTheGapComesFromItsParentsCopy() {
+    machines.cutOff(story.machinesAt(HOST));
+    assertThat(operator.move(ZONE, "")).isTrue();
+    assertThat(operator.awaitSettled(60_000)).isTrue();
+    awaitEnqueue();
+    int child = operator.map().zones().groupOf(ZONE);
+    old.forEach(Node::crash);
+    machines.reunite();
+    machines.await(
+        "the keepers know of the split",
+        60_000,
+        () ->
+            machines.running().stream()
+                .allMatch(it -> it.map().hasGroup(child) && it.map().showsFounded(child)));
+
+    Fence fence = story.promote(HOST).orElseThrow();
+    story.recover(fence);
+
+    story.requireKept(copied);
+    story.requireKeptAsTold(fence);
+    assertThat(story.latest(fence).group(child).orElseThrow().keptTo())
+        .isEqualTo(story.latest(fence).group(group).orElseThrow().keptTo());
+  }
+
+  @Test
+  void aChildThatWasSplitOffSinceComesBackFromItsParentsOldData() {
+    Fence fence = promoteWhileCutOff();
+    story.story.reunite();
+    story.awaitConfirmed(fence);
+    assertThat(operator.move(ZONE, "")).isTrue();
+    assertThat(operator.awaitSettled(60_000)).isTrue();
+
+    story.recover(story.promote(SITE).orElseThrow());
+
+    story.require(
+        story.enqueuedIn(ZONE, it -> it.era() == 0).getLast(),
+        /* isServed= */ true,
+        "the old side's task is lost");
+  }
+
+  @Test
+  void aDirectoryThatHasForgottenThePromotionTakesItBack() {
+    OldCopies before = story.story.copy();
+    Fence fence = promoteWhileCutOff();
+    story.story.reunite();
+    story.awaitConfirmed(fence);
+
+    story.story.forget(before, Set.of());
+    assertThat(Fences.of(operator.map(), SITE)).isEmpty();
+    story.story.reunite();
+
+    Topology map = operator.map();
+    assertThat(map.directoryEra()).isPositive();
+    assertThat(map.site(SITE).orElseThrow().place()).isEqualTo(HOST);
+    story.requireKeptAsTold(fence);
+    story.requireGapIsKept(fence);
+  }
+
+  /** Leaves the old side with an enqueue that the standby lacks. */
+  private Fence promoteWhileCutOff() {
+    machines.cutOff(old);
+    awaitEnqueue();
+    Fence fence = story.promote(HOST).orElseThrow();
+    story.recover(fence);
+    story.requireKept(copied);
+    return fence;
+  }
+
+  private void awaitEnqueue() {
+    int known = story.enqueuedIn(ZONE, _ -> true).size();
+    machines.await(
+        "a robot enqueues", 60_000, () -> story.enqueuedIn(ZONE, _ -> true).size() > known);
+  }
+
+  private void awaitEnqueueOfOldSide() {
+    int known = story.enqueuedIn(ZONE, it -> it.era() == 0).size();
+    machines.await(
+        "the old side serves",
+        60_000,
+        () -> story.enqueuedIn(ZONE, it -> it.era() == 0).size() > known);
+  }
+
+  private Optional<Copy> keptAt(Node machine) {
+    return machine
+        .running()
+        .map(it -> it.host().copies().copy(group))
+        .map(it -> it.copy())
+        .filter(it -> it.fenced().isPresent());
+  }
+
+  private static Host hostOf(Node machine) {
+    return machine.running().orElseThrow().host();
+  }
+
+  private Set<String> reached() {
+    return world.trace().reached().keySet();
+  }
+}
