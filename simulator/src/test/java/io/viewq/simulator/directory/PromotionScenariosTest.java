@@ -98,13 +98,15 @@ final class PromotionScenariosTest {
     old.forEach(Node::reboot);
     old.stream().skip(1).forEach(Node::start);
     machines.runFor(3_000);
-    old.stream()
-        .skip(1)
-        .forEach(
-            it ->
-                hostOf(it)
-                    .recover(
-                        number -> Optional.of(Consent.TO_NEWEST_LOG).filter(_ -> number == group)));
+    for (Node machine : old.subList(1, REPLICAS)) {
+      assertThat(
+              machines.answer(
+                  hostOf(machine)
+                      .recover(
+                          number ->
+                              Optional.of(Consent.TO_NEWEST_LOG).filter(_ -> number == group))))
+          .contains(List.of(group));
+    }
     machines.runFor(2_000);
 
     old.forEach(Node::start);
