@@ -102,6 +102,7 @@ Start with [the flush](decisions/flush-and-primary-partition.md), [operation IDs
 - [How tasks are stored](decisions/task-storage.md)
 - [One meaning for each log entry](decisions/one-meaning-for-each-entry.md)
 - [Pages of held tasks follow their tokens](decisions/listing-of-moving-leases.md)
+- [Reading and writing less in a deep backlog](decisions/deep-backlog-reads.md)
 - [Replicated jobs, and forgotten queues](decisions/jobs.md)
 - [Requeues wait for the holders that asked in time](decisions/holders-that-wait.md)
 - [Restarts](decisions/restarts.md)

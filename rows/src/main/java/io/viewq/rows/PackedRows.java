@@ -68,6 +68,12 @@ public final class PackedRows {
     }
   }
 
+  void forEachKey(Consumer<Key> action) {
+    for (int row = 0; row < count; row++) {
+      action.accept(Key.wrap(part(2 * row)));
+    }
+  }
+
   /** Gives the keys in {@code [from, to)}, in no order. */
   void forEachKeyIn(Key from, Key to, Consumer<Key> action) {
     for (int row = 0; row < count; row++) {

@@ -101,6 +101,23 @@ public final class PendingWrite implements Changes {
     }
   }
 
+  /** Gives at least the keys that have a row after this write because of it, in no order. */
+  public void forEachKeyPut(Table table, Consumer<Key> action) {
+    for (Step step : steps.getOrDefault(table, List.of())) {
+      switch (step) {
+        case Rows(Map<Key, Row> byKey) ->
+            byKey.forEach(
+                (key, row) -> {
+                  if (row.value() != null) {
+                    action.accept(key);
+                  }
+                });
+        case Packed(PackedRows rows) -> rows.forEachKey(action);
+        case DeletedRange _ -> {}
+      }
+    }
+  }
+
   /** Gives each step's rows in key order, in which RocksDB's memtable takes them fastest. */
   public void repeatOn(Changes target) {
     steps.forEach((table, all) -> all.forEach(step -> repeat(table, step, target)));

@@ -24,6 +24,9 @@ public final class RowCache {
   /** A row that is put away is bytes already, so drafting it takes as long as a small row. */
   private static final int DRAFTED_BYTES_OF_COLD = 512;
 
+  /** The store's copy then stays below the size that {@code malloc} maps anew. */
+  private static final long BLOCK_BYTES_PER_WRITE = 192 << 10;
+
   final Store store;
 
   /** Rows that equal the store's, in the order in which {@link #trim} considers them. */
@@ -42,6 +45,9 @@ public final class RowCache {
 
   /** The deletions that a {@link #spill} leaves for the write-back. */
   final SlotRing doomed = new SlotRing();
+
+  /** See {@link Rows#createBlock}. */
+  final SlotRing blocks = new SlotRing();
 
   /** Empty between calls. */
   final RowWriter out = new RowWriter();
@@ -113,8 +119,8 @@ public final class RowCache {
   }
 
   /**
-   * Does so if that write-back is needed to make room, unless writing the blocks of events and the
-   * like makes enough. Those fill a saturated group's cache every second.
+   * Does so if that write-back is needed to make room, unless writing the rows that were put away
+   * makes enough.
    */
   public void stopCarryingIfFull() {
     isCarrying &= !needsWriteBackSoon() || 2 * awayBytes > unwrittenBytes();
@@ -144,7 +150,10 @@ public final class RowCache {
 
   /** Returns by how much the rows that {@link #spill} would take exceed the budget. */
   public long overrunBytes() {
-    return unwrittenBytes() - doomed.bytes - Math.min(capacityBytes, MAX_DIRTY_BYTES);
+    return unwrittenBytes()
+        - doomed.bytes
+        - blocks.bytes
+        - Math.min(capacityBytes, MAX_DIRTY_BYTES);
   }
 
   public Store store() {
@@ -156,7 +165,7 @@ public final class RowCache {
   }
 
   public long unwrittenBytes() {
-    return dirty.bytes + drafted.bytes + carried.bytes + doomed.bytes + packedBytes;
+    return dirty.bytes + drafted.bytes + carried.bytes + doomed.bytes + blocks.bytes + packedBytes;
   }
 
   /**
@@ -183,6 +192,16 @@ public final class RowCache {
     }
   }
 
+  /** Whether enough {@linkplain Rows#createBlock blocks} have piled up to be worth a write. */
+  public boolean hasBlocksToWrite() {
+    return blocks.bytes > Math.min(BLOCK_BYTES_PER_WRITE, capacityBytes / 8);
+  }
+
+  /** Hands over the blocks alone. The store must have them before the next call. */
+  public void writeBlocks(Changes changes) {
+    writeAll(blocks, changes);
+  }
+
   /** Hands over all unwritten changes. The store must have them before the next call. */
   public void writeBack(Changes changes) {
     if (isCarrying) {
@@ -197,9 +216,10 @@ public final class RowCache {
     }
     kinds.forEach(rows -> rows.writeCarried(changes));
     writeAll(doomed, changes);
+    writeBlocks(changes);
   }
 
-  /** The same, but for the deletions of {@linkplain Rows#discardLarge large rows}. */
+  /** The same, but for blocks and the deletions of {@linkplain Rows#discardLarge large rows}. */
   public void spill(Changes changes) {
     stopCarrying();
     kinds.forEach(Rows::clearCarried);

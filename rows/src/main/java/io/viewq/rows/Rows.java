@@ -205,6 +205,27 @@ public final class Rows<V> {
   }
 
   /**
+   * Like {@link #createAway}, for a row that may be {@linkplain RowCache#writeBlocks written} ahead
+   * of its checkpoint with no way to undo that. So it must be one of a numbered series that nothing
+   * stored refers to yet, which is deleted by range, and for which each start calls {@link
+   * #dropBlocks}.
+   */
+  public void createBlock(Key key, V row) {
+    set(key, row, false, cache.blocks).isCold = true;
+  }
+
+  /**
+   * Deletes the blocks in {@code [next, end)} that went ahead of the store's checkpoint, if any.
+   */
+  public void dropBlocks(Key next, Key end) {
+    if (cache.store.get(table, next.bytes()) != null) {
+      cache.store.write(
+          cache.store.checkpoint(),
+          changes -> changes.deleteRange(table, next.bytes(), end.bytes()));
+    }
+  }
+
+  /**
    * Like {@link #put}, for a small row that will not be read soon. Only its bytes wait for the
    * write-back, so it burdens neither the cache nor the collector. Do not use the object again.
    */

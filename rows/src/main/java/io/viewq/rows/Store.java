@@ -23,6 +23,11 @@ public interface Store {
 
   byte @Nullable [] get(Table table, byte[] key);
 
+  /** Like {@link #get}, for a row of {@link Table#HASHES} that will be read again and again. */
+  default byte @Nullable [] getOften(byte[] key) {
+    return get(Table.HASHES, key);
+  }
+
   /** Whether {@link #get} would find none of the keys. */
   default boolean lacksAll(Table table, List<Key> keys) {
     return keys.stream().allMatch(key -> get(table, key.bytes()) == null);

@@ -13,7 +13,7 @@ import java.util.stream.IntStream;
 
 /**
  * Reads, writes and merges the pages and filters of one index's {@linkplain HashSegment segments}.
- * They stay in the group's cache only until they are written. The store has a cache for them that
+ * Most stay in the group's cache only until they are written. The store has a cache for them that
  * all groups share, since a group needs its filters on just the replica that sends its enqueues.
  */
 final class SegmentRows {
@@ -22,6 +22,9 @@ final class SegmentRows {
 
   /** Sizes fall by half or more, so all such segments' filters take under a tenth of the cache. */
   private static final int CACHE_BYTES_PER_KEPT_FILTER = 128 << 10;
+
+  /** The pages of so small a segment stay cached, since one of the next write-backs merges them. */
+  private static final int MOST_CACHED_PARTS = 2;
 
   /** Lists for the part that is being written. Making them anew was a tenth of all allocation. */
   private record Lists(Entries part, Entries newer) {}
@@ -106,19 +109,27 @@ final class SegmentRows {
 
   /** Most of the segments that a look-up passes are small, and it need not search for theirs. */
   private byte[] filter(HashSegment segment, int part) {
+    byte[] filter = segment.filters == null ? null : segment.filters[part];
+    if (filter == null) {
+      Key key = key(segment, FILTER, part);
+      filter =
+          rows.isCached(key) ? read(key) : Invariant.present(cache.store().getOften(key.bytes()));
+    }
+    keepIfSmall(segment, part, filter);
+    return filter;
+  }
+
+  private void keepIfSmall(HashSegment segment, int part, byte[] filter) {
     if (segment.parts() > cache.capacityBytes() / CACHE_BYTES_PER_KEPT_FILTER) {
       segment.filters = null;
-      return read(key(segment, FILTER, part));
+      return;
     }
     if (segment.filters == null) {
       segment.filters = new byte[segment.parts()][];
     }
-    byte[] filter = segment.filters[part];
-    if (filter == null) {
-      filter = read(key(segment, FILTER, part));
+    if (segment.filters[part] == null) {
       segment.filters[part] = filter;
     }
-    return filter;
   }
 
   private Entries takeRange(HashSegment input, long from, long to, Entries taken) {
@@ -146,10 +157,17 @@ final class SegmentRows {
       while (end < sorted.size() && segment.pageOf(sorted.hash(end)) == page) {
         end++;
       }
-      rows.createAway(key(segment, PAGE, page), Page.encode(sorted, start, end));
+      Key key = key(segment, PAGE, page);
+      if (segment.parts() <= MOST_CACHED_PARTS) {
+        rows.create(key, Page.encode(sorted, start, end));
+      } else {
+        rows.createAway(key, Page.encode(sorted, start, end));
+      }
     }
     Invariant.check(end == sorted.size(), "a hash is outside its part");
-    rows.createAway(key(segment, FILTER, part), BloomFilter.of(sorted));
+    byte[] filter = BloomFilter.of(sorted);
+    rows.createAway(key(segment, FILTER, part), filter);
+    keepIfSmall(segment, part, filter);
     segment.entries += sorted.size();
   }
 

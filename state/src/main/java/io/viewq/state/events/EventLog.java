@@ -84,6 +84,11 @@ public final class EventLog {
     writtenEnd = end;
   }
 
+  /** Must come before the first {@link #add}. See {@link Rows#dropBlocks}. */
+  public void dropBlocksAhead() {
+    blocks.dropBlocks(keyOf(end / Block.SLOTS), keyOf(Long.MAX_VALUE));
+  }
+
   /** Takes the cluster and the group's era, to which the following events belong. */
   public void noteEra(long clusterId, long era) {
     mark = EventRanges.markOf(clusterId, era);
@@ -118,7 +123,7 @@ public final class EventLog {
     if (end % Block.SLOTS == 0 || open.isLarge()) {
       byte[] block = open.encode();
       open.clear();
-      blocks.createAway(keyOf(number / Block.SLOTS), block);
+      blocks.createBlock(keyOf(number / Block.SLOTS), block);
       digestOfFullBlocks = hash(digestOfFullBlocks, block);
       end = Math.ceilDiv(end, Block.SLOTS) * Block.SLOTS;
     }

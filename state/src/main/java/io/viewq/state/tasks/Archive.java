@@ -63,6 +63,7 @@ final class Archive implements HashIndex.Blocks {
     }
     writtenLastBlock = lastBlock;
     writtenLastDroppedBlock = lastDroppedBlock;
+    blocks.dropBlocks(Keys.archived(lastBlock + 1), Keys.archived(Long.MAX_VALUE));
   }
 
   void add(FinishedTask finished) {
@@ -166,7 +167,7 @@ final class Archive implements HashIndex.Blocks {
   }
 
   private void seal() {
-    blocks.createAway(Keys.archived(++lastBlock), open.finish());
+    blocks.createBlock(Keys.archived(++lastBlock), open.finish());
     if (!spans.isEmpty()
         && spans.getLast().deadlineMillis() / spanMillis == openDeadlineMillis / spanMillis) {
       spans.removeLast();

@@ -10,6 +10,10 @@ import io.viewq.rows.UndoLog;
  * unwritten rows that outgrow the cache are <em>spilled</em>, which is to write them ahead of their
  * checkpoint. Each replica spills when it must, and no answer depends on it.
  *
+ * <p>Blocks of events and finished tasks always go ahead. They would fill a busy group's cache
+ * every few seconds, and a write-back for room must index all claims and store each busy row
+ * singly.
+ *
  * <p>Every loop that can touch many rows calls {@link #make} in each round.
  *
  * @param overrunBytes by how much they may outgrow it first
@@ -57,6 +61,9 @@ record HeapRoom(
   }
 
   private void spillOrTrim() {
+    if (cache.hasBlocksToWrite()) {
+      cache.store().write(cache.store().checkpoint(), cache::writeBlocks);
+    }
     if (needsSpill()) {
       runs.closeAll();
       undo.writeAhead(

@@ -275,10 +275,11 @@ final class Run extends Slot {
       slots[slot * FIELDS + TICKET] = ofPrevious(slot, TICKET, start.ticket()) + in.unsigned();
       slots[slot * FIELDS + ID_AT] = (long) stored.size() - in.remaining();
       in.skipText();
-      Name lock = in.optionalName();
-      if (lock != null) {
+      int lockLength = in.passOptionalText();
+      if (lockLength >= 0) {
         locked |= 1L << slot;
-        slots[slot * FIELDS + ID_AT] |= (long) lock.hashCode() << Integer.SIZE;
+        int hash = Name.hashOf(in.array(), in.offset() - lockLength, lockLength);
+        slots[slot * FIELDS + ID_AT] |= (long) hash << Integer.SIZE;
       }
       in.skipPart();
     }

@@ -50,6 +50,7 @@ record Tables(
     HeldTasks held = new HeldTasks(live, queues, leases, indexes);
     HeapRoom room = new HeapRoom(cache, overrunBytes, undo, ledger, runs, held.fresh);
     EventLog log = new EventLog(cache, Keys.EVENTS, keepEventsMillis);
+    log.dropBlocksAhead();
     FinishedTasks finished = new FinishedTasks(cache, indexes, ledger, log, hashSalt);
     return new Tables(
         ledger,

@@ -246,7 +246,7 @@ class CostTest {
       life.run();
     }
     board.writeBack();
-    assertThat(store.gets).as("the index's one earlier page").isEqualTo(1);
+    assertThat(store.gets).as("the index's one earlier page is still cached").isZero();
     assertThat(store.deletes).as("that page and its filter").isEqualTo(2);
     assertThat(store.puts)
         .as("two blocks, a page, a filter, three heads, the queue and the ledger")

@@ -89,6 +89,9 @@ final class AtomicWrite {
     if (cache != null) {
       cacheChanges.add(() -> change.accept(cache));
     }
+    if (table == database.filterCache().table) {
+      cacheChanges.add(() -> change.accept(database.filterCache()));
+    }
   }
 
   private void add(Database.Call change) {

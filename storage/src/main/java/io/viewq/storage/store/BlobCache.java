@@ -6,6 +6,7 @@ import io.viewq.rows.Key;
 import io.viewq.rows.Table;
 import java.time.Duration;
 import java.util.EnumMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -15,26 +16,46 @@ final class BlobCache {
   /** An entry, its key and two arrays' headers. */
   private static final int OVERHEAD_BYTES = 160;
 
+  final Table table;
+
+  /** Whether a read that misses it leaves its row here. Otherwise only a fetch does. */
+  final boolean keepsAllReads;
+
   /** By qualified key. */
   private final Cache<Key, byte @Nullable []> rows;
 
   /**
-   * Each new id is tested against a dozen filters in {@link Table#HASHES}, and RocksDB would take a
-   * hundred times as long to find and copy each one. Runs and finished tasks are seldom wanted
-   * twice, so they only wait here for the group that had them fetched.
+   * Makes the one for {@link io.viewq.rows.Store#getOften}. Each new id is tested against a dozen
+   * such filters, and RocksDB would take a hundred times as long to find and copy each one.
    */
-  static Map<Table, BlobCache> byTable(long bytes) {
-    long briefBytes = bytes / 32;
-    Duration brief = Duration.ofMillis(250);
-    return new EnumMap<>(
-        Map.of(
-            Table.HASHES, new BlobCache(bytes - 2 * briefBytes, Caffeine.newBuilder()),
-            Table.RUNS, new BlobCache(briefBytes, Caffeine.newBuilder().expireAfterWrite(brief)),
-            Table.ARCHIVE,
-                new BlobCache(briefBytes, Caffeine.newBuilder().expireAfterWrite(brief))));
+  static BlobCache ofFilters(long allBytes) {
+    return new BlobCache(Table.HASHES, true, allBytes - allBytes / 8, Caffeine.newBuilder());
   }
 
-  private BlobCache(long capacityBytes, Caffeine<Object, Object> builder) {
+  /**
+   * Makes the others. Pages of hashes are wanted twice only in a small index, and would fill any
+   * room. Runs and finished tasks only wait here for the group that had them fetched.
+   */
+  static Map<Table, BlobCache> byTable(long allBytes) {
+    Map<Table, BlobCache> caches = new EnumMap<>(Table.class);
+    caches.put(
+        Table.HASHES, new BlobCache(Table.HASHES, true, allBytes / 16, Caffeine.newBuilder()));
+    for (Table table : List.of(Table.RUNS, Table.ARCHIVE)) {
+      caches.put(
+          table,
+          new BlobCache(
+              table,
+              false,
+              allBytes / 32,
+              Caffeine.newBuilder().expireAfterWrite(Duration.ofMillis(250))));
+    }
+    return caches;
+  }
+
+  private BlobCache(
+      Table table, boolean keepsAllReads, long capacityBytes, Caffeine<Object, Object> builder) {
+    this.table = table;
+    this.keepsAllReads = keepsAllReads;
     rows =
         builder
             .executor(Runnable::run)

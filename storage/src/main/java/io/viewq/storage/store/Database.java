@@ -65,7 +65,8 @@ final class Database implements AutoCloseable {
   private final IngestExternalFileOptions ingestOptions;
   private final TableFiles files;
   private final List<BlobStart> blobStarts;
-  private final Map<Table, BlobCache> blobCaches = BlobCache.byTable(StoreMemory.hashCacheBytes());
+  private final Map<Table, BlobCache> blobCaches = BlobCache.byTable(StoreMemory.blobCacheBytes());
+  private final BlobCache filterCache = BlobCache.ofFilters(StoreMemory.blobCacheBytes());
   private final ReadTimes blobReads = new ReadTimes();
 
   private final LongAdder incomingBytes = new LongAdder();
@@ -166,18 +167,30 @@ final class Database implements AutoCloseable {
   }
 
   byte @Nullable [] get(Table table, byte[] key) {
-    if (table == Table.HASHES) {
-      return fetch(table, key);
-    }
     BlobCache blobs = cacheOf(table);
-    byte[] row = blobs == null ? null : blobs.getIfPresent(key);
-    return row != null ? row : read(table, key);
+    return blobs == null ? read(table, key) : get(blobs, key);
+  }
+
+  byte @Nullable [] get(BlobCache blobs, byte[] key) {
+    byte[] row = blobs.getIfPresent(key);
+    if (row != null) {
+      return row;
+    }
+    return blobs.keepsAllReads ? fetch(blobs, key) : read(blobs.table, key);
   }
 
   /** Like {@link #get}, and leaves the row in its table's cache, if there is one. */
   byte @Nullable [] fetch(Table table, byte[] key) {
     BlobCache blobs = cacheOf(table);
-    return blobs == null ? read(table, key) : blobs.get(key, () -> read(table, key));
+    return blobs == null ? read(table, key) : fetch(blobs, key);
+  }
+
+  byte @Nullable [] fetch(BlobCache blobs, byte[] key) {
+    return blobs.get(key, () -> read(blobs.table, key));
+  }
+
+  BlobCache filterCache() {
+    return filterCache;
   }
 
   @Nullable BlobCache cacheOf(Table table) {
@@ -191,10 +204,13 @@ final class Database implements AutoCloseable {
 
   private byte @Nullable [] read(Table table, byte[] key) {
     try {
-      long startNanos = System.nanoTime();
+      if (cacheOf(table) == null) {
+        return rocks.get(family(table), key);
+      }
+      long startNanos = ReadTimes.waitedNanos();
       byte[] row = rocks.get(family(table), key);
-      if (row != null && cacheOf(table) != null) {
-        blobReads.note(System.nanoTime() - startNanos);
+      if (row != null) {
+        blobReads.note(ReadTimes.waitedNanos() - startNanos);
       }
       return row;
     } catch (RocksDBException e) {
@@ -374,6 +390,10 @@ final class Database implements AutoCloseable {
       failed.accept(failure);
     }
     return new UncheckedIOException(failure);
+  }
+
+  boolean isClosing() {
+    return closing;
   }
 
   /** Makes the calls that wait for disk space give up. */

@@ -1,6 +1,9 @@
 package io.viewq.storage.store;
 
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 
 /**
  * The prefix of one copy of one group's keys. A snapshot is received into a new generation, beside
@@ -8,6 +11,9 @@ import java.nio.ByteBuffer;
  */
 record KeySpace(int group, int generation) {
   static final int PREFIX_BYTES = 2 * Integer.BYTES;
+
+  private static final VarHandle INTS =
+      MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
 
   static KeySpace fromPrefix(ByteBuffer bytes) {
     return new KeySpace(bytes.getInt(), bytes.getInt());
@@ -24,10 +30,10 @@ record KeySpace(int group, int generation) {
   }
 
   byte[] qualify(byte[] key) {
-    return ByteBuffer.allocate(PREFIX_BYTES + key.length)
-        .putInt(group)
-        .putInt(generation)
-        .put(key)
-        .array();
+    byte[] qualified = new byte[PREFIX_BYTES + key.length];
+    INTS.set(qualified, 0, group);
+    INTS.set(qualified, Integer.BYTES, generation);
+    System.arraycopy(key, 0, qualified, PREFIX_BYTES, key.length);
+    return qualified;
   }
 }

@@ -30,21 +30,22 @@ final class Prefetcher {
   }
 
   /** Returns null if too many wait already. */
-  @Nullable CompletableFuture<?> fetch(Table table, byte[] key) {
-    return room.tryAcquire() ? start(table, List.of(key)) : null;
+  @Nullable CompletableFuture<?> fetch(BlobCache into, byte[] key) {
+    return room.tryAcquire() ? start(() -> database.fetch(into, key)) : null;
   }
 
   void fetch(Table table, List<byte[]> keys) {
     for (int from = 0; from < keys.size() && room.tryAcquire(); from += KEYS_PER_JOB) {
-      var _ = start(table, keys.subList(from, Math.min(from + KEYS_PER_JOB, keys.size())));
+      List<byte[]> some = keys.subList(from, Math.min(from + KEYS_PER_JOB, keys.size()));
+      var _ = start(() -> some.forEach(key -> database.fetch(table, key)));
     }
   }
 
   /** The database itself reports a read that fails. */
-  private CompletableFuture<?> start(Table table, List<byte[]> keys) {
+  private CompletableFuture<?> start(Runnable reads) {
     return CompletableFuture.runAsync(
         () -> {
-          keys.forEach(key -> database.fetch(table, key));
+          reads.run();
           room.release();
         },
         threads);

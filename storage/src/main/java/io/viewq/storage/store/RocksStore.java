@@ -31,12 +31,12 @@ final class RocksStore implements Store {
   /** Breaks off a {@linkplain #rehearse rehearsal}. */
   @SuppressWarnings("serial")
   private static final class NotInMemory extends RuntimeException {
-    final Table table;
+    final BlobCache cache;
     final byte[] key;
 
-    NotInMemory(Table table, byte[] key) {
+    NotInMemory(BlobCache cache, byte[] key) {
       super(null, null, /* enableSuppression= */ false, /* writableStackTrace= */ false);
-      this.table = table;
+      this.cache = cache;
       this.key = key;
     }
   }
@@ -53,6 +53,11 @@ final class RocksStore implements Store {
   private final Mirrors mirrors;
   private boolean isRehearsing;
 
+  /** Those of the head's key space. */
+  private volatile KeyFilter rowKeys;
+
+  private volatile KeyFilter indexKeys;
+
   /** The results that it has written, less its part of those that have left the disk since. */
   private final AtomicLong resultBytes = new AtomicLong();
 
@@ -68,6 +73,8 @@ final class RocksStore implements Store {
     this.head = head;
     this.lastGeneration = new AtomicInteger(head.space().generation());
     this.mirrors = new Mirrors(database, threads, this);
+    this.rowKeys = newFilter(Table.ROWS);
+    this.indexKeys = newFilter(Table.INDEXES);
   }
 
   @Override
@@ -77,20 +84,60 @@ final class RocksStore implements Store {
 
   @Override
   public byte @Nullable [] get(Table table, byte[] key) {
+    return get(table, database.cacheOf(table), key);
+  }
+
+  @Override
+  public byte @Nullable [] getOften(byte[] key) {
+    return get(Table.HASHES, database.filterCache(), key);
+  }
+
+  private byte @Nullable [] get(Table table, @Nullable BlobCache cache, byte[] key) {
     Changes.Row row = pending.isEmpty() ? null : pending.get(table, Key.wrap(key));
     if (row != null) {
       return row.value();
+    } else if (cache != null) {
+      return getBlob(cache, head.space().qualify(key));
     }
-    byte[] qualified = head.space().qualify(key);
-    BlobCache cache = isRehearsing ? database.cacheOf(table) : null;
-    if (cache == null) {
-      return database.get(table, qualified);
+    KeyFilter filter = filterOf(table);
+    return filter != null && filter.rulesOut(key)
+        ? null
+        : read(table, head.space().qualify(key), filter);
+  }
+
+  private byte @Nullable [] getBlob(BlobCache cache, byte[] qualified) {
+    if (!isRehearsing) {
+      return database.get(cache, qualified);
     }
     byte[] cached = cache.getIfPresent(qualified);
     if (cached == null) {
-      throw new NotInMemory(table, qualified);
+      throw new NotInMemory(cache, qualified);
     }
     return cached;
+  }
+
+  private byte @Nullable [] read(Table table, byte[] qualified, @Nullable KeyFilter filter) {
+    byte[] row = database.get(table, qualified);
+    if (row == null && filter != null) {
+      filter.noteReadInVain();
+    }
+    return row;
+  }
+
+  private @Nullable KeyFilter filterOf(Table table) {
+    return table == Table.ROWS ? rowKeys : table == Table.INDEXES ? indexKeys : null;
+  }
+
+  private KeyFilter newFilter(Table table) {
+    return new KeyFilter(database, threads.filters(), head.space(), table);
+  }
+
+  /** Must follow each change of the rows that is not one of its writes. */
+  private void forgetKeys() {
+    rowKeys.close();
+    indexKeys.close();
+    rowKeys = newFilter(Table.ROWS);
+    indexKeys = newFilter(Table.INDEXES);
   }
 
   /**
@@ -106,7 +153,7 @@ final class RocksStore implements Store {
       lookUps.run();
       return null;
     } catch (NotInMemory row) {
-      return threads.prefetcher().fetch(row.table, row.key);
+      return threads.prefetcher().fetch(row.cache, row.key);
     } finally {
       isRehearsing = false;
     }
@@ -114,18 +161,19 @@ final class RocksStore implements Store {
 
   @Override
   public boolean lacksAll(Table table, List<Key> keys) {
-    List<byte[]> unknown = new ArrayList<>(keys.size());
+    KeyFilter filter = filterOf(table);
+    List<byte[]> unknown = new ArrayList<>();
     for (Key key : keys) {
-      Changes.Row row = pending.get(table, key);
-      if (row == null) {
-        unknown.add(head.space().qualify(key.bytes()));
-      } else if (row.value() != null) {
+      Changes.Row row = pending.isEmpty() ? null : pending.get(table, key);
+      if (row != null && row.value() != null) {
         return false;
+      } else if (row == null && (filter == null || !filter.rulesOut(key.bytes()))) {
+        unknown.add(head.space().qualify(key.bytes()));
       }
     }
     unknown.sort(Arrays::compareUnsigned);
     for (int i = RangeProbe.countAbsent(database, table, unknown); i < unknown.size(); i++) {
-      if (database.get(table, unknown.get(i)) != null) {
+      if (read(table, unknown.get(i), filter) != null) {
         return false;
       }
     }
@@ -173,6 +221,8 @@ final class RocksStore implements Store {
                 write.sizeBytes(),
                 () -> {
                   mirrors.write(next, write);
+                  rowKeys.add(write);
+                  indexKeys.add(write);
                   pending.removeOldest();
                 });
   }
@@ -227,6 +277,7 @@ final class RocksStore implements Store {
   /** Takes up the rows that a fork has written. */
   void beginAt(Catalog.Head forked) {
     head = forked;
+    forgetKeys();
   }
 
   /** Notes that a snapshot did not fit on the disk. */
@@ -294,6 +345,7 @@ final class RocksStore implements Store {
                 Catalog.putHead(batch, received);
               });
           head = received;
+          forgetKeys();
         });
   }
 
@@ -309,6 +361,7 @@ final class RocksStore implements Store {
                   Catalog.deleteHead(batch, space.group());
                 }));
     head = new Catalog.Head(space, Checkpoint.ORIGIN);
+    forgetKeys();
     resultBytes.set(0);
     finishingBytes.set(0);
     promisedBytes.set(0);

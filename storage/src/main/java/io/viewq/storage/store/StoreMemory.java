@@ -7,12 +7,22 @@ public final class StoreMemory {
   private StoreMemory() {}
 
   /**
-   * Returns the part of the heap that is the {@link BlobCache}'s. On a machine of 4 GiB it has room
-   * for the filters of about 100 million ids and locks. It would fill any size with rows that are
-   * used once, and leave the collector too little, so it stops at room for 400 million.
+   * Returns the store's part of the heap, which is mostly for the filters of hash indexes. On a
+   * machine of 4 GiB it has room for those of about 70 million ids and locks, and at most for 300
+   * million.
    */
   public static long hashCacheBytes() {
     return Math.min(Runtime.getRuntime().maxMemory() / 6, 512 * MIB);
+  }
+
+  /** Returns the part of that for the {@link KeyFilter}s. */
+  static long keyFilterBytes() {
+    return hashCacheBytes() / 8;
+  }
+
+  /** Returns the rest, for the {@link BlobCache}s. */
+  static long blobCacheBytes() {
+    return hashCacheBytes() - keyFilterBytes();
   }
 
   /**

@@ -12,7 +12,8 @@ record StoreThreads(
     Executor receiver,
     Writers writers,
     Flusher flusher,
-    Prefetcher prefetcher) {
+    Prefetcher prefetcher,
+    FilterRoom filters) {
   private static final int MOST_RECEIVERS = 4;
 
   /** Unlike a transfer, a copy for a split loads all replicas at once, and no group is at risk. */
@@ -29,6 +30,7 @@ record StoreThreads(
         pools.start("snapshot-receiver", receivers),
         new Writers(pools.start("store-writer", Writers.THREADS)),
         new Flusher(database, pools.start("store-flusher", 1)),
-        new Prefetcher(database, pools.start("store-prefetcher", Prefetcher.THREADS)));
+        new Prefetcher(database, pools.start("store-prefetcher", Prefetcher.THREADS)),
+        new FilterRoom(pools.start("store-filters", 1), StoreMemory.keyFilterBytes()));
   }
 }

@@ -355,7 +355,8 @@ class BackgroundWriteTest {
         direct,
         new Writers(heldBack::add),
         new Flusher(database, direct),
-        new Prefetcher(database, heldBack::add));
+        new Prefetcher(database, heldBack::add),
+        new FilterRoom(direct, 1 << 20));
   }
 
   private static Checkpoint at(long index) {
