@@ -19,6 +19,7 @@ import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.Executor;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -107,9 +108,9 @@ class KeyFilterTest {
 
     Restore restore = store.restore(later);
     try (Snapshot snapshot = donor.snapshot()) {
-      for (Optional<byte[]> chunk; (chunk = snapshot.next().join()).isPresent(); ) {
-        restore.write(chunk.get()).join();
-      }
+      Stream.generate(() -> snapshot.next().join())
+          .takeWhile(Optional::isPresent)
+          .forEach(chunk -> restore.write(chunk.orElseThrow()).join());
     }
     restore.commit().join();
 
