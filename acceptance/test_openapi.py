@@ -107,6 +107,7 @@ class OpenApiTest(unittest.TestCase):
         self.tour_a_node_without_data()
         self.tour_sites()
         self.tour_a_standby()
+        self.tour_a_gap()
         self.tour_lost_history()
         self.tour_a_quarantine()
         self.tour_a_revocation()
@@ -347,9 +348,21 @@ class OpenApiTest(unittest.TestCase):
             self.call("changeCluster", {"change": {"action": "promote", "site": "w", "to": "e"}})
             eventually(lambda: self.call("getStandbys").get("unfenced") == ["w"])
             eventually(lambda: self.call("getOverview").get("unfenced") == ["w"])
-            switch = {"action": "switch_site", "site": "w", "to": "e"}
-            self.call("changeCluster", {"change": switch})
             eventually(lambda: "standby_nodes" in self.call("getCluster"))
+
+    def tour_a_gap(self) -> None:
+        """The site w switches to n1, and is then promoted at home, which fences n1."""
+        cluster = Cluster(2, "--sites", "e,w", "--replicas", "1", "--site-groups", "1")
+        with cluster, patch.object(self, "cluster", cluster):
+            there = "--cluster", cluster.directory
+            viewq("enqueue", "w", "q", "0", *there)
+            viewq("claim", "w", "q", *there)
+            viewq("standby", "add", "w", "--at", "e", "--mbit", "1", *there)
+            eventually(lambda: "'current'" in str(self.call("getStandbys")))
+            viewq("standby", "switch", "w", "--to", "e", *there)
+            self.call("changeCluster", {"change": {"action": "promote", "site": "w", "to": "w"}})
+            question = {"group": 6, "after": 0, "from": 0, "tasks": True}
+            eventually(lambda: self.call("readGap", question).get("changes"))
 
     def tour_lost_history(self) -> None:
         """n1, which has the directory, goes back to before a move, and then loses its data."""

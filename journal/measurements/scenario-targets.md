@@ -30,6 +30,8 @@ The next trial begins once the node has regained 95% of its connections and 90% 
 | `feed` | Events are read over HTTP, under the `floor` load | 100,000 a second; a new one within 50 ms at p99 |
 | `steady`, `steady-apart` | Nothing for 20 minutes, also with nodes 40 ms apart | One takeover in all |
 | `standby` | A site of `--servers` nodes does 5,000 operations a second, and its [standby](../../docs/operating/standby.md#sizing) is behind 90 ms, 20 Mbit/s and 1% loss | A lag of 1 s at p99. Claims' p99 within a tenth of that without one |
+| `standby-loss` | That site, with a million tasks, is killed, and its standby promoted | Its tasks are read within 30 s. At most 2 s of work is missing, all after the reported positions |
+| `standby-switch`, `standby-switch-far` | That site switches to its standby and back. In the second, a fifth as many devices share the uplink | No wait over 1.5 s |
 | `pauses` | A random node is frozen for 100 ms every 2 s | A pause may move that node's roles and bring them back, but removes no member |
 | `external` | You inject faults into a running cluster. `--trials N` gives the p99 of N equal periods | None |
 | `head-office`, `head-office-one-feed` | No devices, but `--rate` tasks a second for a running cluster's sites, and a reader of each site's events, or one of all | [Each task and event once](../../docs/reference/bench.md#the-checks) |

@@ -1302,6 +1302,50 @@ paths:
               schema: { type: object }
         default: { $ref: "#/components/responses/Error" }
 
+  /v1/node/gap:
+    post:
+      tags: [Inspection]
+      operationId: readGap
+      summary: Read a page of what this node's replica did before a promotion fenced it
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [group, after]
+              properties:
+                group: { type: integer, format: int32 }
+                after: { type: integer, format: int64, description: A position. }
+                from: { type: integer, format: int64, description: The last page's `next`. }
+                tasks: { type: boolean, description: Whether to give each `task`. }
+            example: { group: 57, after: 88123407 }
+      responses:
+        "200":
+          description: It has no fields if the node keeps no such replica.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  fence: { type: integer, format: int64, description: The version of the map that fenced it. }
+                  log_end: { type: string }
+                  sure_position: { type: integer, format: int64, description: What follows was not known to be stable. }
+                  next: { type: integer, format: int64, description: 0 on the last page. }
+                  whole: { type: boolean, description: False if some of the events may have expired. }
+                  changes:
+                    type: array
+                    items:
+                      type: object
+                      required: [event]
+                      properties:
+                        event: { type: string, description: "An `Event` of the native protocol, in Base64." }
+                        held: { type: boolean, description: It is the claim under which the task was held at the end. }
+                        state: { type: string, description: "That of the task which it enqueued, if that was unfinished." }
+                        task: { type: string, description: That task's line for `viewq import`. }
+        default: { $ref: "#/components/responses/Error" }
+
   /v1/node/backup/{group}:
     post:
       tags: [Inspection]
@@ -1417,6 +1461,7 @@ paths:
         | `switch_site` | `site`, `to`. It does not look at the standby's lag |
         | `promote` | `site`, `to`. It looks neither at the site nor at the copies, and the groups then wait for a recovery |
         | `vouch_for_fence` | `site`, `version` of the map. It says that the old nodes are stopped |
+        | `discard_old_data` | `site`, `version` of the map. It deletes what promotions up to then have kept |
         | `revoke` | `tokens: [ID]` |
         | `remind` | `map`, an older one with nodes, sites, splits or revocations that a recovery has lost |
         | `adopt` | `map`. Likewise, even if recovered groups must give up zones that they have served since |

@@ -2,6 +2,7 @@ package io.viewq.node;
 
 import io.viewq.api.backend.Administration;
 import io.viewq.api.backend.Backend;
+import io.viewq.api.backend.OldReplica;
 import io.viewq.cluster.config.ClusterConfig;
 import io.viewq.cluster.config.Origin;
 import io.viewq.cluster.topology.Fences;
@@ -40,6 +41,12 @@ record NodeAdministration(
   @Override
   public MapPage map() {
     return MapPage.of(cluster, directory.map());
+  }
+
+  @Override
+  public CompletableFuture<Optional<OldReplica>> oldReplica(
+      int group, long afterPosition, long from) {
+    return host.copies().oldReplicas().read(group, afterPosition, from);
   }
 
   @Override

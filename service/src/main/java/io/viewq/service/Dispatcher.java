@@ -17,6 +17,7 @@ import io.viewq.protocol.wire.Reply;
 import io.viewq.rows.DiskRoom;
 import io.viewq.rows.Store;
 import io.viewq.state.DispatchConfig;
+import io.viewq.state.GapPage;
 import io.viewq.state.LogMessage;
 import io.viewq.state.LogReader;
 import io.viewq.state.Ordered;
@@ -228,6 +229,12 @@ public final class Dispatcher implements Application {
   public void saveAllTasks() {
     applyAll();
     state.saveAllTasksTo(requireNonNull(zoneSource));
+  }
+
+  /** See {@link GapPage#read}. */
+  public GapPage gap(long afterPosition, long from) {
+    applyAll();
+    return GapPage.read(state, afterPosition, from);
   }
 
   /**

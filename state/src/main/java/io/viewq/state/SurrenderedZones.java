@@ -22,7 +22,7 @@ import java.util.function.Consumer;
  * be merged, since both may have confirmed the same id or lock, so they are saved for a person.
  */
 record SurrenderedZones(TaskBoard board, Checkpoint at, OwnedZones.Loss loss) {
-  private static final List<TaskState> UNFINISHED =
+  static final List<TaskState> UNFINISHED =
       List.of(
           TaskState.READY,
           TaskState.DELAYED,

@@ -193,7 +193,7 @@ public final class LocalNode {
     retired = true;
   }
 
-  private Path data() {
+  public Path data() {
     return home.resolve("data");
   }
 

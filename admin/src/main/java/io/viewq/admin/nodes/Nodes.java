@@ -92,6 +92,15 @@ public final class Nodes implements AutoCloseable {
 
   private record VitalsPage(String node, Overview.Vitals vitals) {}
 
+  /** The answer of a node that may be able to give the page a little later. */
+  static final class NotReady extends IllegalStateException {
+    private static final long serialVersionUID = 1;
+
+    NotReady(String message) {
+      super(message);
+    }
+  }
+
   /** A node's answer that it has no such page, as one of an earlier release may give. */
   private static final class NoSuchPage extends IllegalStateException {
     private static final long serialVersionUID = 1;
@@ -515,6 +524,33 @@ public final class Nodes implements AutoCloseable {
     return fetch(post, RecoverPage.class);
   }
 
+  /** Asks one node for a page. It fails with {@link NotReady} if the node says so. */
+  <T> CompletableFuture<T> post(
+      NodeId node, String path, Record body, Class<T> page, Duration timeout) {
+    return map.getNodesList().stream()
+        .filter(it -> it.getNumber() == node.number())
+        .findFirst()
+        .map(
+            it ->
+                request(it, path)
+                    .header("Content-Type", "application/json")
+                    .timeout(timeout)
+                    .POST(BodyPublishers.ofString(Json.MAPPER.writeValueAsString(body))))
+        .map(
+            post ->
+                send(post.build())
+                    .thenApply(Nodes::unlessNotReady)
+                    .thenApply(it -> pageIn(it, page)))
+        .orElseGet(() -> CompletableFuture.failedFuture(new IllegalStateException("removed")));
+  }
+
+  private static HttpResponse<byte[]> unlessNotReady(HttpResponse<byte[]> response) {
+    if (response.statusCode() == 503) {
+      throw new NotReady(messageIn(response));
+    }
+    return response;
+  }
+
   /** Says in a few words why a node gave no answer. */
   static String describe(Throwable failure) {
     return switch (failure) {
@@ -548,25 +584,27 @@ public final class Nodes implements AutoCloseable {
   }
 
   private <T> CompletableFuture<T> fetch(HttpRequest.Builder request, Class<T> page) {
-    return send(request.build())
-        .thenApply(
-            response -> {
-              if (response.statusCode() == 401 || response.statusCode() == 403) {
-                throw new CommandException(
-                    ExitCode.DENIED,
-                    Json.MAPPER.readTree(response.body()).at("/error/message").asString());
-              }
-              if (response.statusCode() == 404) {
-                throw new NoSuchPage();
-              }
-              if (response.statusCode() != 200) {
-                throw new IllegalStateException(
-                    response.statusCode() == 421
-                        ? "of another cluster"
-                        : "HTTP status " + response.statusCode());
-              }
-              return Json.MAPPER.readValue(response.body(), page);
-            });
+    return send(request.build()).thenApply(response -> pageIn(response, page));
+  }
+
+  private static <T> T pageIn(HttpResponse<byte[]> response, Class<T> page) {
+    if (response.statusCode() == 401 || response.statusCode() == 403) {
+      throw new CommandException(ExitCode.DENIED, messageIn(response));
+    }
+    if (response.statusCode() == 404) {
+      throw new NoSuchPage();
+    }
+    if (response.statusCode() != 200) {
+      throw new IllegalStateException(
+          response.statusCode() == 421
+              ? "of another cluster"
+              : "HTTP status " + response.statusCode());
+    }
+    return Json.MAPPER.readValue(response.body(), page);
+  }
+
+  private static String messageIn(HttpResponse<byte[]> failure) {
+    return Json.MAPPER.readTree(failure.body()).at("/error/message").asString();
   }
 
   private CompletableFuture<HttpResponse<byte[]>> send(HttpRequest request) {
@@ -591,7 +629,7 @@ public final class Nodes implements AutoCloseable {
     return new Address(node.getHost(), node.getPort());
   }
 
-  private static List<NodeReport> await(List<CompletableFuture<NodeReport>> reports) {
+  static <T> List<T> await(List<CompletableFuture<T>> reports) {
     try {
       return reports.stream().map(CompletableFuture::join).toList();
     } catch (CompletionException e) {

@@ -40,6 +40,15 @@ public interface Administration {
     return CompletableFuture.completedFuture(List.of());
   }
 
+  /**
+   * Reads a page of this node's replica of the group, if a promotion has fenced that. It fails with
+   * a message for the operator if that cannot be read yet.
+   */
+  default CompletableFuture<Optional<OldReplica>> oldReplica(
+      int group, long afterPosition, long from) {
+    return CompletableFuture.completedFuture(Optional.empty());
+  }
+
   /** Returns what this node knows, and a recovered directory does not. */
   CompletableFuture<ForgottenPage> forgotten();
 

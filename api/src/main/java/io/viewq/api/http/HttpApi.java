@@ -54,6 +54,7 @@ public final class HttpApi {
   private final BrowserGuard guard;
   private final NodePages pages;
   private final BackupPages backups;
+  private final GapPages gaps;
   private final DirectoryPages directory;
   private final DoubtPolls doubts;
 
@@ -76,6 +77,7 @@ public final class HttpApi {
     this.backups = new BackupPages(backend, backupPatience, new SystemClock());
     this.pages = new NodePages(backend, registry, surveyor);
     this.directory = new DirectoryPages(backend, surveyor);
+    this.gaps = new GapPages(backend);
     this.doubts = DoubtPolls.start(backend);
   }
 
@@ -258,6 +260,16 @@ public final class HttpApi {
                 gate.requireRevocations();
                 target.allowOnly(List.of());
                 return new HttpRoute.Done(backups.noteFinished(received.body()));
+              });
+      case "v1/node/gap" ->
+          new Endpoint(
+              Permission.BACK_UP,
+              HttpMethod.POST,
+              (received, target) -> {
+                gate.requireRevocations();
+                target.allowOnly(List.of());
+                return new HttpRoute.Pending(
+                    reads.bounded(received, () -> gaps.read(received.body(), gate.bearer())));
               });
       case "v1/node/forgotten" -> monitoring(name, directory::forgotten);
       case "v1/node/forgotten/discard" -> action(Permission.ADMINISTER, directory::discard);

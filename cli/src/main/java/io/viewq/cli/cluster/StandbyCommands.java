@@ -29,11 +29,14 @@ import picocli.CommandLine.Parameters;
 /** {@code viewq standby}. */
 @Command(
     name = "standby",
-    description = "Keeps copies of a site's groups at another site.",
+    description = "Keeps copies of a site's groups at another site, and has it serve there.",
     subcommands = {
       StandbyCommands.AddCommand.class,
       StandbyCommands.RemoveCommand.class,
-      PromoteCommand.class
+      SwitchCommand.class,
+      PromoteCommand.class,
+      GapCommand.class,
+      DiscardCommand.class
     })
 @SuppressWarnings("NullAway.Init") // Picocli sets the fields.
 public final class StandbyCommands {
@@ -56,6 +59,23 @@ public final class StandbyCommands {
     String inWords() {
       return "at %s, on %s, pulling at most %d Mbit/s"
           .formatted(host, String.join(", ", keepers), mbit);
+    }
+  }
+
+  static void requireLevel(Topology map) {
+    if (map.level() < Standby.LEVEL) {
+      // A node of the release before would not understand the request.
+      throw new CommandException(
+          ExitCode.REFUSED,
+          "standbys need level %d, and the cluster is at %d; run 'viewq cluster upgrade' first"
+              .formatted(Standby.LEVEL, map.level()));
+    }
+  }
+
+  static void requireSite(Topology map, String site) {
+    if (map.site(site).filter(it -> !it.isRemoved()).isEmpty()) {
+      throw new CommandException(
+          ExitCode.REFUSED, "there is no site %s; 'viewq status' lists them".formatted(site));
     }
   }
 
@@ -99,13 +119,7 @@ public final class StandbyCommands {
 
     private MapPage plan(DirectoryClient directory, Topology map)
         throws IOException, InterruptedException {
-      if (map.level() < Standby.LEVEL) {
-        // A node of the release before would not understand the request.
-        throw new CommandException(
-            ExitCode.REFUSED,
-            "standbys need level %d, and the cluster is at %d; run 'viewq cluster upgrade' first"
-                .formatted(Standby.LEVEL, map.level()));
-      }
+      requireLevel(map);
       return directory.propose(Proposal.of(change()).asDryRun());
     }
   }

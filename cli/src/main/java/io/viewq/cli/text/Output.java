@@ -4,6 +4,7 @@ import io.viewq.admin.text.Json;
 import io.viewq.admin.text.Terminal;
 import java.io.PrintWriter;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
@@ -24,6 +25,18 @@ public final class Output {
       out.println(Terminal.escapeInJson(Json.MAPPER.writeValueAsString(facts)));
     } else {
       words.accept(out);
+    }
+  }
+
+  /** The same for one of many parts, each on a line of its own. */
+  public void printPart(Supplier<?> facts, Consumer<PrintWriter> words) {
+    print(json ? facts.get() : "", words);
+  }
+
+  /** Prints, for a person alone, what the result will tell a program. */
+  public void printWords(Consumer<PrintWriter> words) {
+    if (!json) {
+      words.accept(spec.commandLine().getOut());
     }
   }
 

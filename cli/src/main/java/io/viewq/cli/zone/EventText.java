@@ -7,7 +7,7 @@ import java.io.PrintWriter;
 import java.util.List;
 
 /** Prints events. */
-final class EventText {
+public final class EventText {
   private EventText() {}
 
   static void printHistory(PrintWriter out, List<Event> events) {
@@ -34,22 +34,25 @@ final class EventText {
 
   /** Prints a line for each and no table, whose columns would move from page to page. */
   static void printFeed(PrintWriter out, List<Event> events) {
-    for (Event event : events) {
-      StringBuilder line = new StringBuilder(ReplyText.time(true, event.getAtMs()));
-      for (String word :
-          List.of(
-              event.getZone(), event.getQueue(), event.getTask(), Terminal.word(event.getKind()))) {
-        line.append("  ").append(word);
-      }
-      add(line, "attempt", event.getAttempt() == 0 ? "" : Integer.toString(event.getAttempt()));
-      add(line, "worker", event.getWorker());
-      add(line, "by", event.getBy().equals(event.getWorker()) ? "" : event.getBy());
-      add(line, "lock", event.getLock());
-      add(line, "tag", event.getTag());
-      add(line, "reason", event.getReason());
-      add(line, "result", ReplyText.shortened(event.getResult().toStringUtf8()));
-      out.println(Terminal.escape(line.toString()));
+    events.forEach(event -> out.println(lineOf(event)));
+  }
+
+  /** Returns the line that a feed has for it, fit for a terminal. */
+  public static String lineOf(Event event) {
+    StringBuilder line = new StringBuilder(ReplyText.time(true, event.getAtMs()));
+    for (String word :
+        List.of(
+            event.getZone(), event.getQueue(), event.getTask(), Terminal.word(event.getKind()))) {
+      line.append("  ").append(word);
     }
+    add(line, "attempt", event.getAttempt() == 0 ? "" : Integer.toString(event.getAttempt()));
+    add(line, "worker", event.getWorker());
+    add(line, "by", event.getBy().equals(event.getWorker()) ? "" : event.getBy());
+    add(line, "lock", event.getLock());
+    add(line, "tag", event.getTag());
+    add(line, "reason", event.getReason());
+    add(line, "result", ReplyText.shortened(event.getResult().toStringUtf8()));
+    return Terminal.escape(line.toString());
   }
 
   private static void add(StringBuilder line, String name, String value) {

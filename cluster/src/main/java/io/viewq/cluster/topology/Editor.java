@@ -64,6 +64,7 @@ public final class Editor {
           case MapChange.RemoveStandby(var site) -> Standbys.remove(map, site);
           case MapChange.SwitchSite change -> new Switches(cluster.replicas()).begin(map, change);
           case MapChange.Promote change -> new Promotions(cluster.replicas()).promote(map, change);
+          case MapChange.DiscardOldData word -> Fences.discard(map, word);
           case MapChange.VouchForFence word -> Fences.vouch(map, word);
           case MapChange.Fenced report -> Fences.record(map, report, cluster.replicas());
           case MapChange.Kept report -> Fences.record(map, report);

@@ -71,7 +71,25 @@ public final class Fences {
     return site.fences().stream().filter(Fence::keepsData).flatMap(it -> it.group(group).stream());
   }
 
-  /** Has the nodes delete the site's old data. */
+  /** Has the nodes delete the site's old data, unless that may still be needed. */
+  static Topology discard(Topology map, MapChange.DiscardOldData word) {
+    String site = Standbys.requireSite(map, word.site()).name();
+    for (Fence fence : of(map, site).stream().filter(Fence::keepsData).toList()) {
+      if (fence.version() > word.version()) {
+        throw new ConfigException("%s has been promoted again meanwhile".formatted(site));
+      } else if (fence.groups().stream().anyMatch(it -> map.group(it.group()).owesEra())) {
+        throw new ConfigException(
+            "the promotion of %s is unfinished, so its old data may be the last; run 'viewq standby promote %1$s --to %s' again"
+                .formatted(site, map.site(site).orElseThrow().place()));
+      } else if (isOpen(fence)) {
+        throw new ConfigException(
+            "the old nodes of %s are not fenced, and may still be serving. Wait until 'viewq status' shows that they are, or stop them and run 'viewq resume --site %1$s --old-nodes-stopped'"
+                .formatted(site));
+      }
+    }
+    return discard(map, site);
+  }
+
   static Topology discard(Topology map, String site) {
     return edit(map, site, Fence::withoutData);
   }

@@ -144,6 +144,14 @@ public sealed interface MapChange {
   @JsonTypeName("vouch_for_fence")
   record VouchForFence(String site, long version) implements MapChange {}
 
+  /**
+   * Deletes what a promoted site's old replicas had.
+   *
+   * @param version that of the last promotion's {@link Fence}, so that no later one is meant
+   */
+  @JsonTypeName("discard_old_data")
+  record DiscardOldData(String site, long version) implements MapChange {}
+
   /** Has every node refuse the tokens with these ids. */
   @JsonTypeName("revoke")
   record Revoke(List<String> tokens) implements MapChange {}

@@ -173,6 +173,23 @@ class PromotionsTest {
     assertThat(new Adoption(discarded, promoted).isDue()).isFalse();
   }
 
+  @Test
+  void oldDataIsDiscardedOnlyOnceTheNewEraHasBegunAndTheOldHasStopped() {
+    long earlier = cluster.map.version();
+    cluster.make(promote("h"));
+    MapChange discard = new MapChange.DiscardOldData("a", fence().version());
+    assertRefused(discard, "is unfinished");
+    List.of(2, 3).forEach(group -> recover(group, cluster.map.group(group).leastEra()));
+    assertRefused(discard, "are not fenced");
+    cluster.make(new MapChange.VouchForFence("a", cluster.map.version()));
+    assertRefused(new MapChange.DiscardOldData("a", earlier), "promoted again");
+
+    cluster.make(discard);
+
+    assertThat(Fences.of(cluster.map, "a")).isEmpty();
+    assertThat(Standbys.groupsKeptBy(cluster.map, new NodeId(1))).containsExactly(2, 3);
+  }
+
   private void recover(int group, long era) {
     cluster.make(
         new MapChange.Moved(

@@ -9,11 +9,13 @@ import io.viewq.admin.connect.ClusterFinder;
 import io.viewq.admin.connect.Credentials;
 import io.viewq.admin.local.Launcher;
 import io.viewq.admin.local.LocalCluster;
+import io.viewq.admin.local.LocalNode;
 import io.viewq.cli.ClusterOptions;
 import io.viewq.cli.Viewq;
 import io.viewq.client.ViewqClient;
 import io.viewq.cluster.config.ConfigException;
 import io.viewq.lab.cluster.ColdStores;
+import io.viewq.lab.cluster.MemoryDisks;
 import io.viewq.lab.cluster.Meter;
 import io.viewq.lab.cluster.PrivateNetwork;
 import io.viewq.lab.cluster.Relaunch;
@@ -324,9 +326,15 @@ public final class BenchCommand implements Callable<Integer> {
     TemporaryOptions options = temporary == null ? new TemporaryOptions() : temporary;
     LocalCluster.Shape shape = checked(() -> shaping.apply(options));
     try (LocalCluster cluster =
-        scenario == Scenario.STANDBY
-            ? options.openTwoSites(shape, workload, requireNonNull(network))
-            : options.open(shape, workload, network)) {
+            scenario != null && scenario.hasTwoSites()
+                ? options.openTwoSites(shape, workload, requireNonNull(network))
+                : options.open(shape, workload, network);
+        MemoryDisks disks = new MemoryDisks()) {
+      if (scenario == Scenario.STANDBY) {
+        for (LocalNode keeper : cluster.nodes().subList(0, shape.nodes())) {
+          disks.add(keeper);
+        }
+      }
       progress()
           .printf(
               "Starting %d nodes with %d groups%n",

@@ -19,8 +19,12 @@ import java.util.stream.Stream;
  * Each node has a loopback address of its own. Clients connect from another, and reach every node.
  */
 public final class PrivateNetwork {
-  /** The command that runs the rest of its line in a new namespace. It needs no privileges. */
-  public static final List<String> UNSHARE = List.of("unshare", "--map-root-user", "--net");
+  /** The command that runs the rest of its line in new namespaces. It needs no privileges. */
+  public static final List<String> UNSHARE =
+      List.of("unshare", "--map-root-user", "--net", "--mount");
+
+  /** The host from which clients connect. */
+  public static final String CLIENTS = "127.0.0.1";
 
   private static final String NODES = "127.0.1.0/24";
   private static final Pattern SENT_BYTES = Pattern.compile("Sent (\\d+)");

@@ -16,12 +16,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
-import java.util.concurrent.Callable;
 import java.util.concurrent.FutureTask;
 
 /**
  * The child's side. It reads an {@link Order} and connects. After another line it loads the
- * backlog, and after a third it works, and reports every answer, until its input closes.
+ * backlog, and after a third it works, and reports every answer, until its input closes. A fourth
+ * line ends it at once, without the audit.
  */
 public final class Driver {
   /** How long an answer may take before it counts as missing. */
@@ -43,12 +43,12 @@ public final class Driver {
 
   public static void run(InputStream in, OutputStream out)
       throws IOException, InterruptedException {
-    try (Workforce workforce = new InProcess(BATCH)) {
+    try (InProcess workforce = new InProcess(BATCH)) {
       new Driver(in, out).drive(workforce);
     }
   }
 
-  private void drive(Workforce workforce) throws IOException, InterruptedException {
+  private void drive(InProcess workforce) throws IOException, InterruptedException {
     workforce.connect(Reports.JSON.readValue(in.readLine(), Order.class));
     Reports.connected(out);
     if (in.readLine() == null) {
@@ -58,13 +58,13 @@ public final class Driver {
     if (in.readLine() == null) {
       return;
     }
-    Callable<Integer> untilClosed = in::read;
-    Thread dismissal = Thread.ofVirtual().start(new FutureTask<>(untilClosed));
+    FutureTask<Boolean> isAbandoned = new FutureTask<>(() -> in.read() >= 0);
+    Thread dismissal = Thread.ofVirtual().start(isAbandoned);
     workforce.begin(this::note);
     while (!dismissal.join(REPORT_EVERY)) {
       report();
     }
-    Verdict verdict = workforce.stop();
+    Verdict verdict = isAbandoned.resultNow() ? workforce.verdictSoFar() : workforce.stop();
     report();
     Reports.end(out, verdict);
   }

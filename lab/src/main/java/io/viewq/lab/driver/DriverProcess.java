@@ -76,6 +76,10 @@ final class DriverProcess {
     return Usage.of(process.toHandle());
   }
 
+  void abandon() throws IOException {
+    tell("abandon");
+  }
+
   void dismiss() throws IOException {
     process.getOutputStream().close();
   }

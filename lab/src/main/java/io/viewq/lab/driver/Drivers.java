@@ -75,6 +75,14 @@ public final class Drivers implements Workforce {
     }
   }
 
+  /** Like {@link #stop}, for a fleet whose cluster is gone. That then gives the same verdict. */
+  public Verdict abandon() throws IOException, InterruptedException {
+    for (DriverProcess process : processes) {
+      process.abandon();
+    }
+    return stop();
+  }
+
   @Override
   public Verdict stop() throws IOException, InterruptedException {
     for (DriverProcess process : processes) {

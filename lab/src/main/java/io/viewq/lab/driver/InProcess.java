@@ -71,6 +71,10 @@ public final class InProcess implements Workforce {
     return fleet().audit();
   }
 
+  Verdict verdictSoFar() {
+    return fleet().verdictSoFar();
+  }
+
   @Override
   public void close() {
     if (connector != null) {

@@ -129,6 +129,11 @@ public final class Fleet {
         violations.add(Kind.UNANSWERED, String.valueOf(e.getMessage()));
       }
     }
+    return verdictSoFar();
+  }
+
+  /** Sums up the answers that have come, and asks the cluster nothing. */
+  public Verdict verdictSoFar() {
     return new Verdict(violations.count(), violations.first(), unsent, tasks());
   }
 

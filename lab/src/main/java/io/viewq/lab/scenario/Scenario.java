@@ -46,6 +46,9 @@ public enum Scenario {
   GROW(new Grow(), 1, "30m"),
   ZONE_MOVE(new ZoneMove(), 1, "20s"),
   STANDBY(new StandbyLag(), 3, "30s"),
+  STANDBY_SWITCH(StandbySwitch.NEAR_DEVICES, 3, "10s"),
+  STANDBY_SWITCH_FAR(StandbySwitch.FAR_DEVICES, 3, "10s"),
+  STANDBY_LOSS(new StandbyLoss(), 1, "10s"),
   OVERLOAD(new Overload(), 1, "1m"),
   WAVE(new Wave(), 3, "1s"),
   RECALL(new Recall(), 3, "1s"),
@@ -96,18 +99,27 @@ public enum Scenario {
 
   /** Returns the default number of operations a second. */
   public int rate() {
-    return this == STANDBY ? StandbyLag.RATE : Setup.FULL_RATE;
+    return hasTwoSites() ? SiteWithStandby.RATE / fleetShare() : Setup.FULL_RATE;
   }
 
   /** Returns the default size of the fleet. */
   public int devices() {
-    return this == STANDBY ? StandbyLag.DEVICES : Setup.FULL_DEVICES;
+    return hasTwoSites() ? SiteWithStandby.DEVICES / fleetShare() : Setup.FULL_DEVICES;
+  }
+
+  private int fleetShare() {
+    return this == STANDBY_SWITCH_FAR ? StandbySwitch.FAR_SHARE : 1;
+  }
+
+  /** Whether its cluster is a site and a head office, which keeps that site's standby. */
+  public boolean hasTwoSites() {
+    return this == STANDBY || this == STANDBY_LOSS || script instanceof StandbySwitch;
   }
 
   /** Returns the default number of groups. */
   public int groups() {
-    if (this == STANDBY) {
-      return StandbyLag.SITE_GROUPS;
+    if (hasTwoSites()) {
+      return SiteWithStandby.SITE_GROUPS;
     }
     return this == KILLED_MANY_GROUPS ? 640 : LocalCluster.Shape.DEFAULT.groups();
   }
@@ -131,7 +143,7 @@ public enum Scenario {
   public boolean needsPrivateNetwork() {
     return this == STEADY_APART
         || this == THIN_LINKS
-        || this == STANDBY
+        || hasTwoSites()
         || (script instanceof SlowSequencer slow && slow.needsPrivateNetwork());
   }
 
@@ -159,8 +171,8 @@ public enum Scenario {
 
   /** Returns the tasks that a fleet of the given size first enqueues, if the scenario says. */
   public Optional<Long> backlog(int devices) {
-    if (this == STANDBY) {
-      return Optional.of(StandbyLag.BACKLOG);
+    if (hasTwoSites()) {
+      return Optional.of(this == STANDBY_LOSS ? StandbyLoss.BACKLOG : SiteWithStandby.BACKLOG);
     }
     return this == REBUILD
         ? Optional.of(Rebuild.TASKS * devices / Setup.FULL_DEVICES)

@@ -14,6 +14,7 @@ import io.viewq.lab.cluster.PrivateNetwork;
 import io.viewq.lab.cluster.SpareCores;
 import io.viewq.lab.driver.Drivers;
 import io.viewq.lab.link.Access;
+import io.viewq.lab.link.Counts;
 import io.viewq.lab.load.Profile;
 import io.viewq.lab.load.Verdict;
 import io.viewq.lab.load.Workload;
@@ -165,6 +166,12 @@ public final class Stage {
     Thread.sleep(Instant.now().until(setup.measureFrom()));
     warmMillis = System.currentTimeMillis();
     meters = venue.meters();
+  }
+
+  /** Ends a fleet whose nodes are gone for good, and returns its own record of its tasks. */
+  public Counts abandonFleet() throws IOException, InterruptedException {
+    meters = List.of();
+    return drivers.abandon().tasks();
   }
 
   /**

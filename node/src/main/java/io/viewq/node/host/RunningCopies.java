@@ -112,6 +112,11 @@ public final class RunningCopies {
   }
 
   /** For any thread. */
+  public OldReplicas oldReplicas() {
+    return new OldReplicas(node, running);
+  }
+
+  /** For any thread. */
   public @Nullable HostedCopy copy(int group) {
     return copies.get(group);
   }

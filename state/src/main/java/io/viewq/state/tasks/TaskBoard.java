@@ -17,6 +17,7 @@ import io.viewq.rows.RowCache;
 import io.viewq.rows.SharedNames;
 import io.viewq.rows.Store;
 import io.viewq.rows.UndoLog;
+import io.viewq.state.events.LaterEvents;
 import io.viewq.state.zones.SplitHistory;
 import io.viewq.state.zones.ZoneSet;
 import java.util.List;
@@ -331,6 +332,10 @@ public final class TaskBoard {
   /** Returns the number that the next event will get. */
   public long eventsEnd() {
     return tables.events().log().end();
+  }
+
+  public LaterEvents laterEvents() {
+    return new LaterEvents(tables.events().log(), tables.finished()::largeResult);
   }
 
   /** No token so far is higher. */

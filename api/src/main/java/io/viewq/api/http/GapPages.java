@@ -1,0 +1,90 @@
+package io.viewq.api.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNullElse;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.viewq.api.backend.Backend;
+import io.viewq.api.backend.LogEnds;
+import io.viewq.api.backend.OldReplica;
+import io.viewq.protocol.wire.Bearer;
+import io.viewq.protocol.wire.ErrorCode;
+import io.viewq.protocol.wire.Event;
+import io.viewq.state.validation.InvalidRequestException;
+import java.time.Duration;
+import java.util.Base64;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeoutException;
+
+/** Hands out what a replica did before a promotion fenced it. */
+public record GapPages(Backend backend) {
+  private static final Duration PATIENCE = Duration.ofSeconds(10);
+
+  private static final class Asked {
+    int group;
+    long after;
+    long from;
+    boolean wantsTasks;
+  }
+
+  private static final Shape<Asked> BODY =
+      Shape.<Asked>empty()
+          .required("group", (asked, json) -> asked.group = json.int32())
+          .required("after", (asked, json) -> asked.after = json.int64())
+          .optional("from", (asked, json) -> asked.from = json.int64())
+          .optional("tasks", (asked, json) -> asked.wantsTasks = json.bool());
+
+  /** Returns an event as the HTTP API gives it, on one line. */
+  public static String jsonOf(Event event) {
+    // In JSON, a line can end only between tokens.
+    return new String(JsonWriter.encode(json -> EventJson.write(json, event)), UTF_8)
+        .strip()
+        .replace('\n', ' ')
+        .replace('\r', ' ');
+  }
+
+  CompletableFuture<Response> read(byte[] body, Optional<Bearer> bearer)
+      throws InvalidRequestException {
+    Asked asked = JsonBody.read(body, BODY, new Asked());
+    // This node may have been cut off when the token was revoked.
+    CompletableFuture<?> judged =
+        bearer.isEmpty()
+            ? completedFuture(null)
+            : TokenCheck.atDirectory(bearer.get(), backend, PATIENCE);
+    return judged
+        .thenCompose(_ -> backend.administration().oldReplica(asked.group, asked.after, asked.from))
+        .thenApplyAsync(
+            found -> Response.ok(json -> found.ifPresent(it -> write(json, it, asked.wantsTasks))))
+        .orTimeout(PATIENCE.toMillis(), MILLISECONDS)
+        .exceptionally(failure -> failed(requireNonNullElse(failure.getCause(), failure)));
+  }
+
+  private static void write(JsonWriter json, OldReplica replica, boolean wantsTasks) {
+    json.put("fence", replica.fence())
+        .put("log_end", LogEnds.format(replica.end()))
+        .put("sure_position", replica.surePosition())
+        .put("next", replica.next())
+        .put("whole", replica.isWhole())
+        .objects("changes", replica.changes(), (out, it) -> write(out, it, wantsTasks));
+  }
+
+  /** The event goes as the native protocol has it, so that the command prints it as any other. */
+  private static void write(JsonWriter json, OldReplica.Change change, boolean wantsTasks) {
+    json.put("event", Base64.getEncoder().encodeToString(change.event().toByteArray()))
+        .putIfSet("held", change.isHeld());
+    change
+        .unfinished()
+        .ifPresent(it -> json.put("state", it.state()).putIf(wantsTasks, "task", it.line()));
+  }
+
+  private static Response failed(Throwable cause) {
+    String message = String.valueOf(cause.getMessage());
+    return switch (cause) {
+      case InvalidRequestException _ -> Errors.of(ErrorCode.UNAUTHENTICATED, message);
+      case TimeoutException _ -> Errors.notReady("Its disk or the directory did not answer.");
+      default -> Errors.notReady(message);
+    };
+  }
+}
