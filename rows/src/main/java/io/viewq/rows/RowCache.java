@@ -194,7 +194,7 @@ public final class RowCache {
 
   /** Whether enough {@linkplain Rows#createBlock blocks} have piled up to be worth a write. */
   public boolean hasBlocksToWrite() {
-    return blocks.bytes > Math.min(BLOCK_BYTES_PER_WRITE, capacityBytes / 8);
+    return blocks.bytes > BLOCK_BYTES_PER_WRITE;
   }
 
   /** Hands over the blocks alone. The store must have them before the next call. */
