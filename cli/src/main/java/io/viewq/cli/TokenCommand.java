@@ -7,6 +7,7 @@ import io.viewq.admin.ExitCode;
 import io.viewq.admin.text.Terminal;
 import io.viewq.admin.tokens.FiledCluster;
 import io.viewq.admin.tokens.IssuedTokens;
+import io.viewq.cli.options.NotEmpty;
 import io.viewq.cluster.security.Role;
 import io.viewq.cluster.security.SecretFiles;
 import io.viewq.cluster.security.TokenGrant;

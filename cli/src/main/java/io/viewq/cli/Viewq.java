@@ -10,6 +10,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.viewq.admin.ExitCode;
 import io.viewq.admin.text.Terminal;
+import io.viewq.cli.options.NotEmpty;
 import io.viewq.cli.text.ProcessOutput;
 import io.viewq.client.OperationId;
 import io.viewq.cluster.config.Durations;

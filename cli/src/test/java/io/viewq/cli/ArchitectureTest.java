@@ -117,7 +117,7 @@ final class ArchitectureTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"group", "service", "storage", "admin"})
+  @ValueSource(strings = {"group", "admin"})
   void aModulesPartsFormNoCycle(String module) {
     slices().matching("io.viewq." + module + ".(*)..").should().beFreeOfCycles().check(CLASSES);
   }
@@ -131,7 +131,10 @@ final class ArchitectureTest {
         .check(
             CLASSES.that(
                 resideInAnyPackage(
-                    packagesOf(Stream.of("rows", "state", "cluster", "api", "node")))));
+                    packagesOf(
+                        Stream.of(
+                            "rows", "storage", "state", "service", "cluster", "api", "node",
+                            "cli")))));
   }
 
   /** Otherwise a silent name server would hold up a loop, or hide an address that still works. */

@@ -2,6 +2,7 @@ package io.viewq.storage;
 
 import io.viewq.group.Checkpoint;
 import io.viewq.rows.Store;
+import io.viewq.storage.store.Forks;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;

@@ -13,6 +13,7 @@ import io.viewq.storage.identity.MappedWitness;
 import io.viewq.storage.identity.ProcessLock;
 import io.viewq.storage.identity.Witness;
 import io.viewq.storage.log.LogHost;
+import io.viewq.storage.store.Forks;
 import io.viewq.storage.store.NativeLibrary;
 import io.viewq.storage.store.RocksStores;
 import java.io.Closeable;

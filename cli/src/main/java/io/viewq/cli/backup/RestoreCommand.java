@@ -11,7 +11,7 @@ import io.viewq.admin.backup.Backup;
 import io.viewq.admin.backup.Manifest;
 import io.viewq.admin.backup.RestoreProgress;
 import io.viewq.admin.text.Terminal;
-import io.viewq.cli.NotEmpty;
+import io.viewq.cli.options.NotEmpty;
 import io.viewq.cli.text.Output;
 import io.viewq.cluster.config.ClusterConfig;
 import io.viewq.cluster.config.ClusterDirectory;

@@ -8,7 +8,7 @@ import io.viewq.admin.connect.DirectoryClient;
 import io.viewq.admin.connect.Reached;
 import io.viewq.admin.map.Layout;
 import io.viewq.admin.text.Terminal;
-import io.viewq.cli.ClusterOptions;
+import io.viewq.cli.options.ClusterOptions;
 import io.viewq.cli.text.Output;
 import io.viewq.cluster.config.Address;
 import io.viewq.cluster.config.ClusterDirectory;

@@ -6,7 +6,7 @@ import io.viewq.admin.connect.DirectoryClient;
 import io.viewq.admin.nodes.Health;
 import io.viewq.admin.nodes.ReseatedGroups;
 import io.viewq.admin.text.Terminal;
-import io.viewq.cli.NotEmpty;
+import io.viewq.cli.options.NotEmpty;
 import io.viewq.client.ViewqClient;
 import io.viewq.cluster.topology.MapChange;
 import io.viewq.cluster.topology.MapPage;

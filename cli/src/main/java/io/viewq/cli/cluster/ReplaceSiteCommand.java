@@ -5,7 +5,7 @@ import io.viewq.admin.ExitCode;
 import io.viewq.admin.connect.DirectoryClient;
 import io.viewq.admin.nodes.Health;
 import io.viewq.admin.text.Terminal;
-import io.viewq.cli.NotEmpty;
+import io.viewq.cli.options.NotEmpty;
 import io.viewq.cluster.config.Address;
 import io.viewq.cluster.topology.MapChange;
 import io.viewq.cluster.topology.MapPage;

@@ -12,7 +12,7 @@ import io.viewq.admin.tokens.IssuedTokens;
 import io.viewq.admin.tokens.IssuedTokens.Entry;
 import io.viewq.admin.tokens.NameRevocation;
 import io.viewq.admin.tokens.RevocationEntries;
-import io.viewq.cli.NotEmpty;
+import io.viewq.cli.options.NotEmpty;
 import io.viewq.cluster.topology.MapChange;
 import io.viewq.cluster.topology.MapPage;
 import io.viewq.cluster.topology.Proposal;

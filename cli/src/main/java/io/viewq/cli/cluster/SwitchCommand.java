@@ -9,7 +9,7 @@ import io.viewq.admin.nodes.Nodes;
 import io.viewq.admin.nodes.StandbyPage;
 import io.viewq.admin.text.Terminal;
 import io.viewq.api.backend.StandbyHealth;
-import io.viewq.cli.NotEmpty;
+import io.viewq.cli.options.NotEmpty;
 import io.viewq.cluster.topology.MapChange;
 import io.viewq.cluster.topology.MapPage;
 import io.viewq.cluster.topology.Proposal;

@@ -17,7 +17,7 @@ import io.viewq.admin.nodes.Nodes;
 import io.viewq.admin.nodes.Recovery;
 import io.viewq.admin.nodes.RecoveryPlan;
 import io.viewq.api.backend.Awaited;
-import io.viewq.cli.ClusterOptions;
+import io.viewq.cli.options.ClusterOptions;
 import io.viewq.cli.text.Output;
 import io.viewq.cluster.topology.Topology;
 import io.viewq.group.NodeId;

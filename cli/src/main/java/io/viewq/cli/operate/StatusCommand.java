@@ -7,7 +7,7 @@ import io.viewq.admin.nodes.Health;
 import io.viewq.admin.nodes.HiddenNodes;
 import io.viewq.admin.nodes.Nodes;
 import io.viewq.admin.nodes.StandbyPage;
-import io.viewq.cli.ClusterOptions;
+import io.viewq.cli.options.ClusterOptions;
 import io.viewq.cli.text.Output;
 import io.viewq.cluster.config.Address;
 import java.io.PrintWriter;

@@ -6,7 +6,7 @@ import io.viewq.admin.ExitCode;
 import io.viewq.admin.nodes.Nodes;
 import io.viewq.admin.nodes.Timeline;
 import io.viewq.admin.text.Terminal;
-import io.viewq.cli.ClusterOptions;
+import io.viewq.cli.options.ClusterOptions;
 import io.viewq.cli.text.Output;
 import io.viewq.cli.text.Table;
 import io.viewq.protocol.Placements;

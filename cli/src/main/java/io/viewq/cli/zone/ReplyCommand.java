@@ -6,7 +6,7 @@ import io.viewq.admin.CommandException;
 import io.viewq.admin.ExitCode;
 import io.viewq.admin.text.Terminal;
 import io.viewq.api.http.ReplyJson;
-import io.viewq.cli.ClusterOptions;
+import io.viewq.cli.options.ClusterOptions;
 import io.viewq.client.Call;
 import io.viewq.client.NoAnswerException;
 import io.viewq.client.OutcomeUnknownException;

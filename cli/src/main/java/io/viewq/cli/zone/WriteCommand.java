@@ -3,7 +3,7 @@ package io.viewq.cli.zone;
 import io.viewq.admin.CommandException;
 import io.viewq.admin.ExitCode;
 import io.viewq.admin.text.SignalNotice;
-import io.viewq.cli.NotEmpty;
+import io.viewq.cli.options.NotEmpty;
 import io.viewq.client.Operation;
 import io.viewq.client.OutcomeUnknownException;
 import io.viewq.client.TaskException;

@@ -9,7 +9,7 @@ import io.viewq.admin.connect.Credentials;
 import io.viewq.admin.local.Launcher;
 import io.viewq.admin.local.LocalCluster;
 import io.viewq.admin.text.Terminal;
-import io.viewq.cli.ClusterOptions;
+import io.viewq.cli.options.ClusterOptions;
 import io.viewq.client.ViewqClient;
 import io.viewq.cluster.config.Protection;
 import io.viewq.lab.audit.Audit;

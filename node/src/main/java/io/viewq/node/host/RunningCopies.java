@@ -16,7 +16,7 @@ import io.viewq.rows.Changes;
 import io.viewq.service.Dispatcher;
 import io.viewq.state.DispatchConfig;
 import io.viewq.storage.DiskSpace;
-import io.viewq.storage.Forks;
+import io.viewq.storage.store.Forks;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;

@@ -8,7 +8,7 @@ import io.viewq.group.Invariant;
 import io.viewq.rows.Changes;
 import io.viewq.simulator.observe.Observation.Forked;
 import io.viewq.simulator.observe.ReplicaId;
-import io.viewq.storage.Forks;
+import io.viewq.storage.store.Forks;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;

@@ -20,7 +20,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Copies of one group's rows that are to become other groups; see {@link io.viewq.storage.Forks}.
+ * Copies of one group's rows that are to become other groups; see {@link Forks}.
  *
  * <p>Each write of the group goes to its mirrors too, in the same batch. Between writes, the rows
  * that were there before are copied, a part at a time and as they then are. So a mirror equals the

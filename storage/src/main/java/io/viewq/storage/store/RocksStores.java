@@ -7,7 +7,6 @@ import io.viewq.rows.Changes;
 import io.viewq.rows.PendingWrite;
 import io.viewq.rows.Store;
 import io.viewq.rows.Table;
-import io.viewq.storage.Forks;
 import io.viewq.storage.disk.DamageException;
 import io.viewq.storage.disk.IoThreads;
 import io.viewq.storage.identity.RefusedException;

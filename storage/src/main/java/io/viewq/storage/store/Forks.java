@@ -1,4 +1,4 @@
-package io.viewq.storage;
+package io.viewq.storage.store;
 
 import io.viewq.group.Checkpoint;
 import io.viewq.rows.Changes;

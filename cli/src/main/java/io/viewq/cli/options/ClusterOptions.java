@@ -1,4 +1,4 @@
-package io.viewq.cli;
+package io.viewq.cli.options;
 
 import static io.viewq.admin.CommandException.usage;
 import static java.util.Objects.requireNonNullElse;

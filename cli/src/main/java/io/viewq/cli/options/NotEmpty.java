@@ -1,4 +1,4 @@
-package io.viewq.cli;
+package io.viewq.cli.options;
 
 import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.TypeConversionException;
