@@ -1,5 +1,6 @@
 package io.viewq.loop;
 
+import io.viewq.protocol.EncodedEvents;
 import io.viewq.protocol.Replies;
 import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.protocol.wire.Reply;
@@ -88,7 +89,7 @@ public final class ReplyBacklog {
           case TASKS -> reply.getTasks().getTasksCount();
           case FOUND -> reply.getFound().getQueuesCount() + reply.getFound().getTasksCount();
           case HISTORY -> reply.getHistory().getEventsCount();
-          case EVENTS -> reply.getEvents().getEventsCount();
+          case EVENTS -> EncodedEvents.countIn(reply.getEvents());
           default -> 0;
         };
     return reply.getSerializedSize() + (long) ENTRY_BYTES * entries;

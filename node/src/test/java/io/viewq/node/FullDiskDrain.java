@@ -13,6 +13,7 @@ import io.viewq.cluster.config.NodeConfig;
 import io.viewq.cluster.config.Sizing;
 import io.viewq.group.NodeId;
 import io.viewq.node.directory.MapSeed;
+import io.viewq.protocol.EncodedEvents;
 import io.viewq.protocol.Limits;
 import io.viewq.protocol.Replies;
 import io.viewq.protocol.wire.Cancel;
@@ -122,7 +123,7 @@ final class FullDiskDrain {
       Reply reply = caller.await();
       ErrorCode code = reply.getFailure().getCode();
       if (code == ErrorCode.DISK_FULL || !Replies.asksForRetry(code)) {
-        return reply;
+        return EncodedEvents.decoded(reply);
       }
       Thread.sleep(20);
     }

@@ -1,6 +1,7 @@
 package io.viewq.service;
 
 import io.viewq.group.Clock;
+import io.viewq.protocol.EncodedEvents;
 import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.protocol.wire.EventPage;
 import io.viewq.protocol.wire.Reply;
@@ -97,7 +98,7 @@ final class Feeds {
         readBehindBarrier(); // The cursor may only be ahead of this replica.
         return null;
       } else if (!reply.hasEvents()
-          || page.getEventsCount() > 0
+          || EncodedEvents.countIn(page) > 0
           || page.getChildren() > request.getReadEvents().getChildren()
           || nowMillis
               >= call.waitEndMillis() + (scope.isPrefix() ? PART_SCAN_MILLIS : SCAN_MILLIS)) {

@@ -2,6 +2,7 @@ package io.viewq.service;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.viewq.protocol.EncodedEvents;
 import io.viewq.protocol.wire.ClaimedTask;
 import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.protocol.wire.Reply;
@@ -21,7 +22,7 @@ final class Client implements Caller {
   @Override
   public void reply(Reply reply) {
     assertThat(this.reply).as("an earlier reply").isNull();
-    this.reply = reply;
+    this.reply = EncodedEvents.decoded(reply);
   }
 
   @Override

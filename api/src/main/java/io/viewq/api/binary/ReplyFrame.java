@@ -2,6 +2,7 @@ package io.viewq.api.binary;
 
 import com.google.protobuf.CodedOutputStream;
 import io.netty.buffer.ByteBuf;
+import io.viewq.protocol.EncodedEvents;
 import io.viewq.protocol.wire.Reply;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -23,7 +24,7 @@ record ReplyFrame(long id, int sequencer, Reply reply) {
         CodedOutputStream.newInstance(
             buffer.array(), buffer.arrayOffset() + buffer.writerIndex(), size);
     try {
-      reply.writeTo(out);
+      EncodedEvents.write(reply, out);
       out.writeUInt64(Reply.ID_FIELD_NUMBER, id);
       out.writeUInt32(Reply.SEQUENCER_FIELD_NUMBER, sequencer);
     } catch (IOException e) {

@@ -2,6 +2,7 @@ package io.viewq.api.feed;
 
 import io.viewq.api.backend.RoutingRefusals;
 import io.viewq.api.feed.Source.State;
+import io.viewq.protocol.EncodedEvents;
 import io.viewq.protocol.Limits;
 import io.viewq.protocol.Replies;
 import io.viewq.protocol.Requests;
@@ -62,7 +63,7 @@ final class FeedPage {
     TAKEN
   }
 
-  private record Offer(Source source, EventPage part, long heldBytes) {}
+  private record Offer(Source source, EventPage part, long heldBytes, long firstMillis) {}
 
   private final ClusterFeed feed;
   private final Request request;
@@ -81,8 +82,7 @@ final class FeedPage {
    * first, or the nearest groups would fill every page.
    */
   private final Queue<Offer> offers =
-      new PriorityQueue<>(
-          1, Comparator.comparingLong(offer -> offer.part().getEvents(0).getAtMs()));
+      new PriorityQueue<>(1, Comparator.comparingLong(Offer::firstMillis));
 
   private boolean hasAskedForTooMany;
   private @Nullable Failure expiry;
@@ -169,7 +169,7 @@ final class FeedPage {
     source.sinceMillis = feed.clock.monotonicMillis();
     if (late.part() == null) {
       source.state = State.FAILED;
-    } else if (gathered.count() + late.part().getEventsCount() > limit) {
+    } else if (gathered.count() + late.part().getEncodedEventsCount() > limit) {
       gathered.giveBack(late.heldBytes());
       return false;
     } else {
@@ -230,9 +230,10 @@ final class FeedPage {
       places.placeBy(source.group, reply.getEvents());
       source.isAskedForPlace = false;
       source.state = State.BEHIND_PARENT;
-    } else if (hasAskedForTooMany && reply.getEvents().getEventsCount() > 0) {
+    } else if (hasAskedForTooMany && reply.getEvents().getEncodedEventsCount() > 0) {
       source.state = State.OFFERED;
-      offers.add(new Offer(source, reply.getEvents(), heldBytes));
+      long firstMillis = EncodedEvents.atMillisOf(reply.getEvents().getEncodedEvents(0));
+      offers.add(new Offer(source, reply.getEvents(), heldBytes, firstMillis));
     } else if (reply.hasEvents()) {
       take(source, reply.getEvents(), heldBytes);
     } else if (reply.getFailure().getCode() == ErrorCode.EVENTS_EXPIRED) {
@@ -285,14 +286,14 @@ final class FeedPage {
         places.update(source.group, it -> it.withBegun(true));
       }
     }
-    if (heldBytes == Gathered.NO_ROOM || gathered.count() + part.getEventsCount() > limit) {
+    if (heldBytes == Gathered.NO_ROOM || gathered.count() + part.getEncodedEventsCount() > limit) {
       gathered.giveBack(heldBytes);
       source.state = State.BEHIND;
       rounds = MOST_ROUNDS;
       return;
     }
-    source.events += part.getEventsCount();
-    gathered.add(source.mergedWith, part.getEventsList(), heldBytes);
+    source.events += part.getEncodedEventsCount();
+    gathered.add(source.mergedWith, part.getEncodedEventsList(), heldBytes);
     places.moveTo(source.group, part.getNext());
     source.state = part.getMore() ? State.BEHIND : State.LEVEL;
     source.childrenPassed = part.getChildren();
@@ -463,7 +464,7 @@ final class FeedPage {
   private Reply page(Set<Integer> inDoubt) {
     SortedSet<Integer> unavailable = new TreeSet<>(inDoubt);
     EventPage.Builder page =
-        EventPage.newBuilder().addAllEvents(gathered.inOrderOfTime()).setNext(places.next());
+        EventPage.newBuilder().addAllEncodedEvents(gathered.inOrderOfTime()).setNext(places.next());
     for (Source source : sources) {
       if (source.state == State.BEHIND) {
         page.setMore(true);
@@ -522,11 +523,14 @@ final class FeedPage {
     }
 
     @Override
-    public void reply(Reply reply) {
+    public void reply(Reply answer) {
+      Reply reply = EncodedEvents.encoded(answer);
       long heldBytes = isOver ? 0 : gathered.reserve(reply.getEvents());
       Reply kept =
           heldBytes == Gathered.NO_ROOM && reply.hasEvents()
-              ? reply.toBuilder().setEvents(reply.getEvents().toBuilder().clearEvents()).build()
+              ? reply.toBuilder()
+                  .setEvents(reply.getEvents().toBuilder().clearEncodedEvents())
+                  .build()
               : reply;
       feed.loop.execute(() -> hear(source, asked, kept, heldBytes));
     }

@@ -1,7 +1,8 @@
 package io.viewq.api.feed;
 
+import com.google.protobuf.ByteString;
 import io.viewq.loop.SharedBudget;
-import io.viewq.protocol.wire.Event;
+import io.viewq.protocol.EncodedEvents;
 import io.viewq.protocol.wire.EventPage;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -24,9 +25,16 @@ final class Gathered {
   /** The part that takes a page to this size is its last. */
   private static final long FULL_BYTES = 2 << 20;
 
+  /** What is left of a group's events, and the time of the first. */
+  private record Head(ArrayDeque<ByteString> events, long atMillis) {
+    static Head of(ArrayDeque<ByteString> events) {
+      return new Head(events, EncodedEvents.atMillisOf(events.getFirst()));
+    }
+  }
+
   private final SharedBudget memory;
   private final AtomicLong offeredBytes = new AtomicLong();
-  private final Map<Integer, ArrayDeque<Event>> byGroup = new TreeMap<>();
+  private final Map<Integer, ArrayDeque<ByteString>> byGroup = new TreeMap<>();
   private int count;
   private long heldBytes;
 
@@ -39,7 +47,7 @@ final class Gathered {
    * events are free, like any group's answer, so that every page makes progress. For any thread.
    */
   long reserve(EventPage part) {
-    if (part.getEventsCount() == 0) {
+    if (part.getEncodedEventsCount() == 0) {
       return 0;
     }
     long before = offeredBytes.getAndAdd(part.getSerializedSize());
@@ -51,7 +59,7 @@ final class Gathered {
   }
 
   static long heapBytesOf(EventPage part) {
-    return part.getSerializedSize() + (long) EVENT_BYTES * part.getEventsCount();
+    return part.getSerializedSize() + (long) EVENT_BYTES * part.getEncodedEventsCount();
   }
 
   /** Takes what {@link #reserve} returned for a part that is dropped. */
@@ -61,7 +69,7 @@ final class Gathered {
     }
   }
 
-  void add(int group, List<Event> events, long bytes) {
+  void add(int group, List<ByteString> events, long bytes) {
     if (!events.isEmpty()) {
       byGroup.computeIfAbsent(group, _ -> new ArrayDeque<>()).addAll(events);
       count += events.size();
@@ -76,16 +84,15 @@ final class Gathered {
   /**
    * Merges the groups' events. Sorting would reorder a zone's where its clock has been set back.
    */
-  List<Event> inOrderOfTime() {
-    Queue<ArrayDeque<Event>> heads =
-        new PriorityQueue<>(Comparator.comparingLong(events -> events.getFirst().getAtMs()));
-    heads.addAll(byGroup.values());
-    List<Event> merged = new ArrayList<>(count);
+  List<ByteString> inOrderOfTime() {
+    Queue<Head> heads = new PriorityQueue<>(Comparator.comparingLong(Head::atMillis));
+    byGroup.values().forEach(events -> heads.add(Head.of(events)));
+    List<ByteString> merged = new ArrayList<>(count);
     while (!heads.isEmpty()) {
-      ArrayDeque<Event> first = heads.remove();
+      ArrayDeque<ByteString> first = heads.remove().events();
       merged.add(first.removeFirst());
       if (!first.isEmpty()) {
-        heads.add(first);
+        heads.add(Head.of(first));
       }
     }
     return merged;

@@ -52,7 +52,7 @@ final class LateParts {
     }
     memory.giveBack(expected.heldBytes());
     long bytes = REQUEST_BYTES + Gathered.heapBytesOf(part);
-    if (part.getEventsCount() > 0 && memory.tryTake(bytes)) {
+    if (part.getEncodedEventsCount() > 0 && memory.tryTake(bytes)) {
       byRequest.put(request, new Late(part, bytes, clock.monotonicMillis()));
     } else {
       byRequest.remove(request);

@@ -1,6 +1,7 @@
 package io.viewq.api.feed;
 
 import io.viewq.group.Clock;
+import io.viewq.protocol.EncodedEvents;
 import io.viewq.protocol.Replies;
 import io.viewq.protocol.Requests;
 import io.viewq.protocol.wire.EventPage;
@@ -68,7 +69,7 @@ public final class WaitingRead implements ForwardingCaller {
       caller.reply(
           before.toBuilder().setEvents(before.getEvents().toBuilder().setMore(true)).build());
     } else if (!reply.hasEvents()
-        || page.getEventsCount() > 0
+        || EncodedEvents.countIn(page) > 0
         || leftMillis <= 0
         || (waitMillis > 0 && page.getUnavailableGroupsCount() > 0)) {
       caller.reply(reply);

@@ -1,5 +1,7 @@
 package io.viewq.api.http;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
 import com.google.protobuf.ByteString;
 import io.viewq.protocol.Times;
 import java.util.List;
@@ -22,16 +24,16 @@ final class JsonWriter {
   private static final JsonFactory GENERATORS =
       JsonFactory.builder().recyclerPool(JsonRecyclerPools.threadLocalPool()).build();
 
-  private static final SerializedString NO_TIME = new SerializedString("");
+  private static final byte[] NO_TIME = {};
   private static final int USUAL_BYTES = 512;
 
   private final ByteArrayBuilder bytes = new ByteArrayBuilder(USUAL_BYTES);
   private final JsonGenerator out = GENERATORS.createGenerator(ObjectWriteContext.empty(), bytes);
 
-  /** A page's events come in the order of time, and many share a millisecond. */
-  private long lastMillis = Long.MIN_VALUE;
+  /** Formatting a time is slow, and most of a page's share their second with the one before. */
+  private long lastSecond = Long.MIN_VALUE;
 
-  private SerializedString lastTime = NO_TIME;
+  private byte[] lastTime = NO_TIME;
 
   private JsonWriter() {}
 
@@ -67,8 +69,9 @@ final class JsonWriter {
     return present ? put(name, value) : this;
   }
 
-  JsonWriter put(SerializedString name, String value) {
-    out.writeName(name).writeString(value);
+  /** Takes valid UTF-8. */
+  JsonWriter put(SerializedString name, byte[] text, int offset, int length) {
+    out.writeName(name).writeUTF8String(text, offset, length);
     return this;
   }
 
@@ -82,24 +85,18 @@ final class JsonWriter {
     return this;
   }
 
-  JsonWriter putIf(boolean present, SerializedString name, String value) {
-    return present ? put(name, value) : this;
-  }
-
   JsonWriter timeIf(boolean present, String name, long millis) {
     if (present) {
-      out.writeName(name).writeString(timeOf(millis));
+      out.writeName(name);
+      writeTime(millis);
     }
     return this;
   }
 
-  /** Takes milliseconds since 1970, and returns RFC 3339 in UTC. */
-  SerializedString timeOf(long millis) {
-    if (millis != lastMillis) {
-      lastMillis = millis;
-      lastTime = new SerializedString(Times.format(millis));
-    }
-    return lastTime;
+  JsonWriter time(SerializedString name, long millis) {
+    out.writeName(name);
+    writeTime(millis);
+    return this;
   }
 
   JsonWriter putIfSet(String name, boolean flag) {
@@ -152,6 +149,19 @@ final class JsonWriter {
     items.forEach(item -> out.writeNumber(item));
     out.writeEndArray();
     return this;
+  }
+
+  /** Takes milliseconds since 1970, and writes RFC 3339 in UTC, which ends as in {@code .123Z}. */
+  private void writeTime(long millis) {
+    if (Math.floorDiv(millis, 1_000) != lastSecond) {
+      lastSecond = Math.floorDiv(millis, 1_000);
+      lastTime = Times.format(millis).getBytes(US_ASCII);
+    }
+    int rest = Math.floorMod(millis, 1_000);
+    for (int at = lastTime.length - 2; lastTime[at] != '.'; at--, rest /= 10) {
+      lastTime[at] = (byte) ('0' + rest % 10);
+    }
+    out.writeRawUTF8String(lastTime, 0, lastTime.length);
   }
 
   private void writeObject(Members members) {

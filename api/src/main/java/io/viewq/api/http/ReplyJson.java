@@ -1,6 +1,7 @@
 package io.viewq.api.http;
 
 import io.netty.handler.codec.http.HttpResponseStatus;
+import io.viewq.protocol.EncodedEvents;
 import io.viewq.protocol.LockFields;
 import io.viewq.protocol.wire.Changed;
 import io.viewq.protocol.wire.ClaimedTask;
@@ -126,7 +127,8 @@ public final class ReplyJson {
       case TAG -> tag(json, reply.getTag());
       case LOCK -> lock(json, reply.getLock());
       case FOUND -> found(json, reply.getFound());
-      case HISTORY -> json.objects("events", reply.getHistory().getEventsList(), EventJson::write);
+      case HISTORY ->
+          EventJson.writeAll(json, EncodedEvents.of(reply.getHistory().getEventsList()));
       case EVENTS -> events(json, reply.getEvents(), /* isOfAllZones= */ reply.getPosition() == 0);
       case RESUMED -> resumed(json, reply.getResumed());
       case CLUSTER, KIND_NOT_SET ->
@@ -288,7 +290,7 @@ public final class ReplyJson {
   }
 
   private static void events(JsonWriter json, EventPage page, boolean isOfAllZones) {
-    json.objects("events", page.getEventsList(), EventJson::write)
+    EventJson.writeAll(json, EncodedEvents.in(page))
         .put("next", page.getNext())
         .put("more", page.getMore());
     if (isOfAllZones) {

@@ -7,6 +7,7 @@ import com.google.protobuf.ByteString;
 import io.viewq.api.gather.TestMap;
 import io.viewq.group.Clock;
 import io.viewq.loop.SharedBudget;
+import io.viewq.protocol.EncodedEvents;
 import io.viewq.protocol.Replies;
 import io.viewq.protocol.ZonePrefix;
 import io.viewq.protocol.ZoneTable;
@@ -130,7 +131,7 @@ class ClusterFeedTest {
     @Override
     public void reply(Reply reply) {
       assertThat(this.reply).as("a second answer").isNull();
-      this.reply = reply;
+      this.reply = EncodedEvents.decoded(reply);
     }
 
     @Override

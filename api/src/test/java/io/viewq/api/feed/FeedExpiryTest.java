@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.viewq.api.gather.TestMap;
 import io.viewq.group.Clock;
 import io.viewq.loop.SharedBudget;
+import io.viewq.protocol.EncodedEvents;
 import io.viewq.protocol.Replies;
 import io.viewq.protocol.ZoneChoice;
 import io.viewq.protocol.ZoneTable;
@@ -348,7 +349,7 @@ class FeedExpiryTest {
     return new Caller() {
       @Override
       public void reply(Reply reply) {
-        replies.add(reply);
+        replies.add(EncodedEvents.decoded(reply));
       }
 
       @Override

@@ -6,6 +6,7 @@ import io.viewq.api.feed.ModelGroups.Made;
 import io.viewq.api.gather.TestMap;
 import io.viewq.group.Clock;
 import io.viewq.loop.SharedBudget;
+import io.viewq.protocol.EncodedEvents;
 import io.viewq.protocol.Replies;
 import io.viewq.protocol.Requests;
 import io.viewq.protocol.ZoneTable;
@@ -359,7 +360,7 @@ class FeedModelTest {
 
       @Override
       public void reply(Reply answer) {
-        reply = answer;
+        reply = EncodedEvents.decoded(answer);
       }
 
       @Override

@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletionException;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -24,11 +25,12 @@ import picocli.CommandLine.Option;
     sortOptions = false,
     showDefaultValues = true,
     description = {
-      "Times every verb on unusual shapes, and then bulk loads, on a fresh local cluster.",
+      "Times every verb on unusual shapes, then waves, feeds and bulk loads, on a fresh local cluster.",
       "Exits with 0 only if every answer was right and no view changed."
     })
 public final class Wide implements Callable<Integer> {
   private static final int WARM_UP_ROUNDS_PER_ROUND = 3;
+  private static final int ROUNDS_PER_WALK = 6;
 
   @Option(
       names = "--shapes",
@@ -40,6 +42,9 @@ public final class Wide implements Callable<Integer> {
 
   @Option(names = "--doors", split = ",", description = "The interfaces to time.")
   private List<Door.Kind> doors = List.of(Door.Kind.values());
+
+  @Option(names = "--walks", split = ",", arity = "0..1", description = "Waves and feeds to time.")
+  private List<LongWalk.Kind> walks = List.of(LongWalk.Kind.values());
 
   @Option(names = "--loads", split = ",", arity = "0..1", description = "The ways to load in bulk.")
   private List<BulkLoad.Way> loads = List.of(BulkLoad.Way.values());
@@ -61,6 +66,9 @@ public final class Wide implements Callable<Integer> {
 
   @Option(names = "--data", description = "A directory on the disk to measure.")
   private Path data = LocalCluster.SCRATCH;
+
+  @Option(names = "--launcher", description = "Run the nodes and commands of another build.")
+  private @Nullable Path launcher;
 
   @Option(names = "--help", usageHelp = true, description = "Show this help.")
   @SuppressWarnings("unused") // Picocli reads it.
@@ -91,7 +99,8 @@ public final class Wide implements Callable<Integer> {
     LocalCluster.Shape usual = LocalCluster.Shape.DEFAULT;
     LocalCluster.Shape size =
         new LocalCluster.Shape(nodes, usual.groups(), secure, usual.retryWindow());
-    try (Site site = Site.start(Launcher.current(), data, size)) {
+    Launcher build = launcher == null ? Launcher.current() : Launcher.of(launcher);
+    try (Site site = Site.start(build, data, size)) {
       if (!shapes.isEmpty()) {
         warmUp(site);
       }
@@ -101,6 +110,10 @@ public final class Wide implements Callable<Integer> {
         } else {
           report(shape.name(), () -> watched(site, shape.name(), () -> tour(site, shape)));
         }
+      }
+      LongWalk walk = new LongWalk(site, scale);
+      for (LongWalk.Kind kind : walks) {
+        report(kind.name(), () -> walk.run(kind, Math.ceilDiv(rounds, ROUNDS_PER_WALK)));
       }
       for (BulkLoad.Way way : loads) {
         report(

@@ -57,9 +57,14 @@ public final class EventReader implements AutoCloseable {
     http = credentials.httpClient();
   }
 
+  /** Reads only the zones whose names begin with the prefix. */
+  public void limitTo(String zonePrefix) {
+    question.put("zone_prefix", zonePrefix);
+  }
+
   /** From now on, reads only new events, of the zones whose names begin with the prefix. */
   public void skipToPresent(String zonePrefix) throws IOException, InterruptedException {
-    question.put("zone_prefix", zonePrefix);
+    limitTo(zonePrefix);
     question.put("after", "now");
     next(Duration.ZERO);
   }

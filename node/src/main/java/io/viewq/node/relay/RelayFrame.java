@@ -6,6 +6,7 @@ import io.viewq.group.Group;
 import io.viewq.group.detector.Waits;
 import io.viewq.node.peer.BadFrameException;
 import io.viewq.node.peer.RelayLinks.End;
+import io.viewq.protocol.EncodedEvents;
 import io.viewq.protocol.WireWriter;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
@@ -99,7 +100,7 @@ sealed interface RelayFrame {
       case Answer(_, int sequencer, Reply reply) -> {
         ByteBuffer head = head(3).putInt(sequencer).flip();
         boolean fits = reply.getSerializedSize() <= link.maxFrameBytes() - head.remaining();
-        link.send(head, (fits ? reply : RoutingRefusals.REPLY_TOO_LARGE).toByteArray());
+        link.send(head, EncodedEvents.toWire(fits ? reply : RoutingRefusals.REPLY_TOO_LARGE));
       }
       case Decline _ -> link.send(head(4).flip(), new byte[0]);
       case Stamp(_, long millis) -> link.send(head(5).putLong(millis).flip(), new byte[0]);

@@ -1,5 +1,6 @@
 package io.viewq.simulator.clients;
 
+import io.viewq.protocol.EncodedEvents;
 import io.viewq.protocol.Requests;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.service.Caller;
@@ -54,7 +55,8 @@ public final class Connection implements Caller {
   }
 
   @Override
-  public void reply(Reply reply) {
+  public void reply(Reply ofNode) {
+    Reply reply = EncodedEvents.decoded(ofNode);
     if (answered) {
       throw new CheckFailure("a request got two replies", attempt.toString());
     }

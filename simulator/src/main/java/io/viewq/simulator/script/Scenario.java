@@ -3,6 +3,7 @@ package io.viewq.simulator.script;
 import io.viewq.group.NodeId;
 import io.viewq.group.View;
 import io.viewq.group.message.Message.Probe;
+import io.viewq.protocol.EncodedEvents;
 import io.viewq.protocol.wire.GetTask;
 import io.viewq.protocol.wire.OpenSession;
 import io.viewq.protocol.wire.QuarantineInfo;
@@ -298,7 +299,7 @@ public final class Scenario {
           new Caller() {
             @Override
             public void reply(Reply reply) {
-              replies.add(reply);
+              replies.add(EncodedEvents.decoded(reply));
             }
 
             @Override

@@ -1,5 +1,8 @@
 package io.viewq.state.events;
 
+import com.google.protobuf.ByteString;
+import io.viewq.protocol.EncodedEvents;
+import io.viewq.protocol.WireWriter;
 import io.viewq.protocol.wire.Event;
 import io.viewq.rows.RowReader;
 import java.util.Arrays;
@@ -11,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class BlockReader {
   private static final int FIRST_NAMES = 64;
+  private static final int USUAL_EVENT_BYTES = 128;
 
   private final RowReader numbers;
   private final RowReader names;
@@ -101,46 +105,64 @@ final class BlockReader {
     return nameAt(zone);
   }
 
-  /** Returns the present event. It can be called once for each. */
-  Event message(LargeResults largeResults) {
+  /**
+   * Returns the present event as an encoded {@link Event}. It can be called once for each.
+   *
+   * @param out is for scratch
+   */
+  ByteString encode(LargeResults largeResults, WireWriter out) {
     hasUnreadTexts = false;
-    String task = texts.text();
-    Event.Builder event =
-        Event.newBuilder()
-            .setKind(RowReader.present(Event.Kind.forNumber(bits & Block.KIND)))
-            .setAtMs(atMillis)
-            .setPosition(position)
-            .setZone(zone())
-            .setQueue(nameAt(queue))
-            .setTask(task)
-            .setAttempt(attempt);
-    if (worker != 0) {
-      event.setWorker(nameAt(worker));
-    }
-    if (by != 0) {
-      event.setBy(nameAt(by));
-    }
-    if (tag != 0) {
-      event.setTag(nameAt(tag));
-    }
+    int taskAt = texts.offset();
+    copyName(zone, Event.ZONE_FIELD_NUMBER, out.clear());
+    copyText(texts, Event.TASK_FIELD_NUMBER, out);
+    copyName(queue, Event.QUEUE_FIELD_NUMBER, out);
+    out.number(
+            Event.KIND_FIELD_NUMBER,
+            RowReader.present(Event.Kind.forNumber(bits & Block.KIND)).getNumber())
+        .numberUnlessZero(Event.AT_MS_FIELD_NUMBER, atMillis)
+        .numberUnlessZero(Event.POSITION_FIELD_NUMBER, position)
+        .numberUnlessZero(Event.ATTEMPT_FIELD_NUMBER, attempt);
+    copyName(worker, Event.WORKER_FIELD_NUMBER, out);
+    copyName(by, Event.BY_FIELD_NUMBER, out);
+    copyName(tag, Event.TAG_FIELD_NUMBER, out);
+    int lockAt = texts.offset();
     if (has(Block.HAS_LOCK)) {
-      event.setLock(texts.text());
+      copyText(texts, Event.LOCK_FIELD_NUMBER, out);
     }
     if (has(Block.HAS_LOCKS)) {
-      event.addLocks(event.getLock());
-      for (int left = furtherLocks; left > 0; left--) {
-        event.addLocks(texts.text());
+      texts.seek(lockAt);
+      for (int left = furtherLocks; left >= 0; left--) {
+        copyText(texts, Event.LOCKS_FIELD_NUMBER, out);
       }
     }
     if (has(Block.HAS_REASON)) {
-      event.setReason(texts.text());
+      copyText(texts, Event.REASON_FIELD_NUMBER, out);
     }
     if (has(Block.HAS_RESULT)) {
-      event.setResult(texts.bytes());
+      copyText(texts, Event.RESULT_FIELD_NUMBER, out);
     } else if (resultPlace != 0) {
-      event.setResult(largeResults.read(zone(), task, resultPlace));
+      String task = new RowReader(texts.array(), taskAt, texts.offset()).text();
+      byte[] result = largeResults.read(zone(), task, resultPlace).toByteArray();
+      out.bytes(Event.RESULT_FIELD_NUMBER, result, 0, result.length);
     }
-    return event.build();
+    return ByteString.copyFrom(out.array(), 0, out.size());
+  }
+
+  /** The same as an object. */
+  Event message(LargeResults largeResults) {
+    return EncodedEvents.decoded(encode(largeResults, new WireWriter(USUAL_EVENT_BYTES)));
+  }
+
+  /** Writes nothing for the place 0, which stands for none. */
+  private void copyName(int place, int field, WireWriter out) {
+    if (place != 0) {
+      copyText(names.seek(namesAt[place]), field, out);
+    }
+  }
+
+  private static void copyText(RowReader column, int field, WireWriter out) {
+    int length = column.passText();
+    out.bytes(field, column.array(), column.offset() - length, length);
   }
 
   private boolean has(int bit) {

@@ -1,7 +1,9 @@
 package io.viewq.state.events;
 
+import com.google.protobuf.ByteString;
 import io.viewq.group.Invariant;
 import io.viewq.protocol.Limits;
+import io.viewq.protocol.WireWriter;
 import io.viewq.protocol.Zones;
 import io.viewq.protocol.wire.Event;
 import io.viewq.protocol.wire.EventPage;
@@ -141,6 +143,7 @@ public record EventReads(EventLog log, LargeResults largeResults) {
   private long fill(
       EventPage.Builder page, Scope scope, SplitHistory splits, long from, int limit) {
     Predicate<String> zones = scope.zones();
+    WireWriter scratch = new WireWriter();
     int bytes = 0;
     long next = from;
     for (int blocks = 0; next < log.end() && blocks < BLOCKS_PER_PAGE; blocks++) {
@@ -149,12 +152,12 @@ public record EventReads(EventLog log, LargeResults largeResults) {
             || !zones.test(block.zone())
             || splits.wasSplitOff(block.zone(), block.number())) {
           continue;
-        } else if (page.getEventsCount() == limit || bytes >= PAGE_BYTES) {
+        } else if (page.getEncodedEventsCount() == limit || bytes >= PAGE_BYTES) {
           return block.number();
         }
-        Event event = block.message(largeResults);
-        page.addEvents(event);
-        bytes += event.getSerializedSize();
+        ByteString event = block.encode(largeResults, scratch);
+        page.addEncodedEvents(event);
+        bytes += event.size();
       }
       next = Math.min(log.end(), (next / Block.SLOTS + 1) * Block.SLOTS);
     }

@@ -2,6 +2,7 @@ package io.viewq.state.compatibility;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.viewq.group.Checkpoint;
+import io.viewq.protocol.EncodedEvents;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
 import io.viewq.protocol.wire.TaskState;
@@ -118,7 +119,7 @@ final class CurrentMachine implements Machine, StateMachine.Listener, ZoneSource
 
   @Override
   public byte[] read(byte[] request, long nowMillis) {
-    return state.replies().read(check(request).request(), nowMillis).toByteArray();
+    return EncodedEvents.toWire(state.replies().read(check(request).request(), nowMillis));
   }
 
   @Override

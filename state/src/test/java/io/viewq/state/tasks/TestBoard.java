@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import io.viewq.group.Checkpoint;
+import io.viewq.protocol.EncodedEvents;
 import io.viewq.protocol.ZonePrefix;
 import io.viewq.protocol.wire.Cancel;
 import io.viewq.protocol.wire.Claim;
@@ -238,7 +239,7 @@ final class TestBoard {
       case Search.Builder it -> request.setSearch(it);
       default -> throw new IllegalArgumentException("not a read: " + query.getClass());
     }
-    return board.read(request.build(), nowMillis).build();
+    return EncodedEvents.decoded(board.read(request.build(), nowMillis).build());
   }
 
   List<EnqueuedTask> enqueue(String queue, NewTask.Builder... tasks) {
