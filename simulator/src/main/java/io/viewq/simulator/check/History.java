@@ -117,6 +117,9 @@ final class History implements Observer {
       new TreeMap<>(Comparator.comparingInt(Attempt::serial));
   private final Map<Integer, Fate> fates = new LinkedHashMap<>();
 
+  /** Kept until the next result comes, since checkers ask again for each zone. */
+  private @Nullable List<Result> sortedResults;
+
   /** The events that have taken a task from its holder with a reason. */
   private final Set<Event> endedHolds = new LinkedHashSet<>();
 
@@ -158,6 +161,7 @@ final class History implements Observer {
             .forEach(endedHolds::add);
         if (fate.result == null) {
           fate.result = answered.result().orElse(null);
+          sortedResults = null;
         }
       }
       default -> {}
@@ -308,6 +312,13 @@ final class History implements Observer {
 
   /** Returns all results in the order of their positions, a write before the reads that saw it. */
   List<Result> results() {
+    if (sortedResults == null) {
+      sortedResults = sortResults();
+    }
+    return sortedResults;
+  }
+
+  private List<Result> sortResults() {
     List<Result> results = new ArrayList<>();
     for (Fate fate : fates.values()) {
       if (fate.result != null) {
@@ -315,7 +326,7 @@ final class History implements Observer {
       }
     }
     results.sort(BY_POSITION);
-    return results;
+    return List.copyOf(results);
   }
 
   /** The same, with one write for each hold that a write on many tasks has ended. */
