@@ -20,6 +20,7 @@ import io.viewq.protocol.wire.ListQueues;
 import io.viewq.protocol.wire.OnOverdue;
 import io.viewq.protocol.wire.Release;
 import io.viewq.protocol.wire.Reply;
+import io.viewq.protocol.wire.TaskState;
 import io.viewq.protocol.wire.Update;
 import io.viewq.rows.MemoryStore;
 import io.viewq.rows.Table;
@@ -155,6 +156,27 @@ class HeapRoomTest {
     board.open();
     assertThat(board.read(ListQueues.newBuilder())).isEqualTo(whole.queues());
     assertThat(board.store.contents(Table.ROWS)).noneMatch(row -> row.startsWith("0f"));
+  }
+
+  @Test
+  void blocksGoAheadOfTheCheckpointAndAStartDropsThem() {
+    TestBoard board = new TestBoard(86_400_000, 64 << 20);
+    board.enqueue("pick", task("kept"));
+    board.cancel("kept");
+    board.writeBack();
+    List<String> before = contents(board);
+    for (int step = 0; step < 5_000; step++) {
+      board.enqueue("pick", task(id(step % 100, step / 100)));
+      board.cancel(id(step % 100, step / 100));
+    }
+
+    assertThat(board.board.unwrittenBytes()).isLessThan(BOUND_BYTES);
+    assertThat(board.state(id(0, 0))).isEqualTo(TaskState.CANCELLED);
+    assertThat(board.history(id(0, 0))).hasSize(2);
+
+    board.open();
+    assertThat(contents(board).equals(before)).as("the store is as at the checkpoint").isTrue();
+    assertThat(board.history("kept")).hasSize(2);
   }
 
   @Test
