@@ -74,6 +74,7 @@ Start with [the flush](decisions/flush-and-primary-partition.md), [operation IDs
 - [Reading ahead of the apply thread](decisions/reading-ahead.md)
 - [Reading clients in rounds](decisions/read-rounds.md)
 - [Requests that are passed on](decisions/passed-on-requests.md)
+- [Reusing the log's segments early](decisions/log-reuse.md)
 - [Rows that are their own slots, and names that stay bytes](decisions/rows-as-objects.md)
 - [Stampedes](decisions/stampedes.md)
 - [The CPU of a request outside the state machine](decisions/request-path.md)

@@ -55,6 +55,9 @@ final class Service {
   /** Calls on their way in, in order of arrival. They stay here while the replica cannot serve. */
   private final Queue<Call> pending = new ArrayDeque<>();
 
+  /** The call that is between two queues, where a throw would leave it unanswered. */
+  private @Nullable Call routed;
+
   private boolean diskLow;
   private boolean logCrowded;
   private long nextPurgeMillis = Long.MIN_VALUE;
@@ -207,6 +210,9 @@ final class Service {
   void depart() {
     standing.depart();
     ordered.depart();
+    if (routed != null) {
+      routed.giveUp();
+    }
     tick();
     admission.publish();
   }
@@ -306,11 +312,13 @@ final class Service {
   }
 
   private void route(Call call) {
+    routed = call;
     if (call.isRead()) {
       answers.beginRead(call);
     } else {
       ordered.add(call);
     }
+    routed = null;
   }
 
   private void lose(Call call) {

@@ -13,6 +13,7 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -73,6 +74,18 @@ class ApplyFailureTest {
 
     assertThatThrownBy(() -> node.send(manager.enqueue("x"))).isSameAs(thrown);
     assertThat(failures).isEmpty();
+  }
+
+  @Test
+  void theCallWhoseOwnLookUpFailsIsAnsweredAtOnce() {
+    node.dispatcher.onFailure(failures::add);
+    node.store.onGet =
+        () -> {
+          throw new Invariant.Violation("a row");
+        };
+
+    assertThat(node.send(manager.claim()).answer()).isEqualTo(Refusals.NO_QUORUM);
+    assertThat(failures).hasSize(1);
   }
 
   private void failWith(Throwable thrown) {

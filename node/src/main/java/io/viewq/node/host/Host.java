@@ -102,6 +102,7 @@ public final class Host {
     timers.every(DiskGuard.PERIOD_MILLIS, new DiskGuard(node, suspicions(), groups)::check);
     loop.every(
         LogGuard.PERIOD_MILLIS, new LogGuard(node.log()::isCrowded, suspicions(), groups)::check);
+    loop.every(AbsenceWatch.PERIOD_MILLIS, new AbsenceWatch(node, suspicions(), groups)::check);
     timers.every(OverflowGuard.PERIOD_MILLIS, new OverflowGuard(node, ordering, groups)::check);
     loop.every(WaitLog.PERIOD_MILLIS, new WaitLog(groups)::check);
     loop.every(Dispatcher.TICK_MILLIS, running::tickDispatchers);

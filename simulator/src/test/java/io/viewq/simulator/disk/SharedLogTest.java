@@ -160,6 +160,39 @@ class SharedLogTest {
   }
 
   @Test
+  void whileAllArePresentTheLogReusesItsSegmentsAndDoesNotGrow() throws IOException {
+    restartWithALargeBudget();
+    churn(Long.MAX_VALUE);
+
+    assertThat(machine.log().sizeBytes()).isLessThanOrEqualTo(2L * LIMITS.segmentBytes());
+    assertThat(machine.disk.exists("log/unused")).isTrue();
+
+    long firstIndex = journal(BUSY).firstIndex();
+    machine.log().setAllPresent(false);
+    churn(Long.MAX_VALUE);
+
+    assertThat(journal(BUSY).firstIndex()).isEqualTo(firstIndex);
+  }
+
+  @Test
+  void noSegmentIsReusedWhoseEntriesAreWantedOrUnsaved() throws IOException {
+    restartWithALargeBudget();
+    churn(1);
+    assertThat(journal(BUSY).firstIndex()).isEqualTo(1);
+
+    journal(BUSY).release(/* savedIndex= */ 1, Long.MAX_VALUE);
+    machine.steps(1_000);
+    assertThat(journal(BUSY).firstIndex()).isEqualTo(1);
+  }
+
+  private void restartWithALargeBudget() throws IOException {
+    machine.limits =
+        new LogLimits(16 << 10, LIMITS.segmentBytes(), 1 << 30, 1 << 30, 32 << 10, 600_000);
+    machine.start();
+    machine.log().setAllPresent(true);
+  }
+
+  @Test
   void wantedEntriesAreKeptUpToTheHardCap() {
     churn(0);
 

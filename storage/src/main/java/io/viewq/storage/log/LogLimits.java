@@ -5,7 +5,8 @@ package io.viewq.storage.log;
  *
  * @param firstSegmentBytes the size of a new log's segments, which double as they fill
  * @param segmentBytes the size at which they stop doubling
- * @param softBytes up to this size nothing is trimmed, so a short absence needs only the log
+ * @param softBytes up to this size nothing is trimmed while a replica is absent, so a short absence
+ *     needs only the log
  * @param hardBytes beyond this size, entries that another replica still wants are trimmed too
  * @param checkpointBytes a checkpoint is due each time this much has been written
  * @param reprieveMillis bulk work is paced so that wanted entries last this long

@@ -26,6 +26,7 @@ final class SegmentChain {
   private @Nullable Segment spare;
   private boolean janitorBusy;
   private boolean noRoomForSpare;
+  private boolean hasFileToReuse;
   private long sealedBytes;
   private long batchesInNewest;
   private boolean fillsQuickly;
@@ -78,6 +79,14 @@ final class SegmentChain {
     }
   }
 
+  /** Whether the next full-sized segment would take a new file, unless one is trimmed first. */
+  boolean needsFileToReuse() {
+    return !hasFileToReuse
+        && !janitorBusy
+        && trimmed.isEmpty()
+        && newest().sizeBytes() >= limits.segmentBytes();
+  }
+
   void trimOldest() {
     Segment oldest = segments.removeFirst();
     oldest.setTrimmed();
@@ -101,6 +110,7 @@ final class SegmentChain {
       int sizeBytes =
           Math.clamp(2 * newest().sizeBytes(), limits.firstSegmentBytes(), limits.segmentBytes());
       janitorBusy = true;
+      hasFileToReuse = false;
       boolean sparse = fillsQuickly;
       host.janitor().execute(() -> prepare(number, salt, sizeBytes, sparse));
     } else if (!trimmed.isEmpty()) {
@@ -123,8 +133,12 @@ final class SegmentChain {
 
   private void retire(Segment segment) {
     try {
-      files.retire(segment);
-      janitorDone(trimmed::removeFirst);
+      boolean leavesFile = files.retire(segment);
+      janitorDone(
+          () -> {
+            trimmed.removeFirst();
+            hasFileToReuse = leavesFile;
+          });
     } catch (IOException e) {
       host.failed().accept(e);
     }

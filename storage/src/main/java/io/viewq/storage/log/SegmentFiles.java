@@ -101,8 +101,12 @@ final class SegmentFiles {
     }
   }
 
-  /** Removes a segment, keeping its file for {@link #prepare} if that has a use for it. */
-  void retire(Segment segment) throws IOException {
+  /**
+   * Removes a segment, keeping its file for {@link #prepare} if that has a use for it.
+   *
+   * @return whether that now has a file to use
+   */
+  boolean retire(Segment segment) throws IOException {
     segment.file().close();
     String path = pathOf(segment.number());
     boolean rightSize = segment.sizeBytes() / fullSizeBytes == 1;
@@ -110,6 +114,7 @@ final class SegmentFiles {
       disk.delete(path);
     }
     disk.syncDirectory(SharedLog.DIRECTORY);
+    return disk.exists(UNUSED);
   }
 
   private boolean keepAsUnused(String path) throws IOException {

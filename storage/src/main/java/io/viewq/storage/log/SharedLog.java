@@ -322,6 +322,14 @@ public final class SharedLog {
   }
 
   /**
+   * Sets whether every replica says which entries it wants. The log then reuses its oldest segment
+   * rather than grow towards its soft budget, which is for those that are absent.
+   */
+  public void setAllPresent(boolean allPresent) {
+    trimmer.setAllPresent(allPresent);
+  }
+
+  /**
    * Says that a group will save none of its entries, so that they are carried forward and do not
    * pin the other groups'.
    */

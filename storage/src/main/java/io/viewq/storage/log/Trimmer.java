@@ -21,6 +21,7 @@ final class Trimmer {
   private final LogLimits limits;
   private final Set<GroupJournal> stopped = new HashSet<>();
   private Set<Integer> withoutReprieve = Set.of();
+  private boolean areAllPresent;
 
   /** The collection is a live view of all the log's groups. */
   Trimmer(SegmentChain chain, Collection<GroupJournal> journals, LogLimits limits) {
@@ -45,7 +46,15 @@ final class Trimmer {
       trimmed = chain.oldestSealed().map(oldest -> tryToTrim(oldest, sparingWanted)).orElse(false);
       tookWanted |= trimmed && isWanted;
     }
+    // A sync into blocks that are already written is quicker. See journal/decisions/log-reuse.md.
+    if (areAllPresent && chain.needsFileToReuse()) {
+      chain.oldestSealed().ifPresent(oldest -> tryToTrim(oldest, /* sparingWanted= */ true));
+    }
     return tookWanted;
+  }
+
+  void setAllPresent(boolean allPresent) {
+    areAllPresent = allPresent;
   }
 
   void noteStopped(GroupJournal journal) {
@@ -88,7 +97,7 @@ final class Trimmer {
   /** A group without a majority can save nothing, and its few last entries would pin the log. */
   private void carryForwardIfSmall(List<GroupJournal> pinning, boolean sparingWanted) {
     if (chain.sizeBytes() <= limits.softBytes()) {
-      return; // Space is short, and copying would only take more.
+      return; // Copying would take space that is short, or cost more than reuse saves.
     }
     long budgetBytes = sparingWanted ? limits.softBytes() : limits.hardBytes();
     long maxBytes = Math.min(MAX_CARRIED_BYTES, budgetBytes / CARRIED_SHARE / journals.size());
