@@ -24,12 +24,14 @@ final class SeedsTest {
     long withDirectory = Outcome.FIRST_SEED_WITH_DIRECTORY;
 
     long withStandbys = Outcome.FIRST_SEED_WITH_STANDBYS;
+    long withPromotions = Outcome.FIRST_SEED_WITH_PROMOTIONS;
     return Stream.of(
             LongStream.rangeClosed(1, 100),
             LongStream.range(withSites, withSites + 12),
             LongStream.range(withSplits, withSplits + 16),
             LongStream.range(withDirectory, withDirectory + 24),
-            LongStream.range(withStandbys, withStandbys + 8))
+            LongStream.range(withStandbys, withStandbys + 8),
+            LongStream.range(withPromotions, withPromotions + 8))
         .flatMapToLong(range -> range);
   }
 

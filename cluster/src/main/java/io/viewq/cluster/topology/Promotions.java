@@ -39,20 +39,23 @@ public record Promotions(int replicas) {
     }
     String lostPlace = swaps ? site.place() : standby.host();
     Topology swapped = swaps ? new Switches(replicas).swap(map, site) : map;
+    // An undoing takes back what the promotion took, even if some of that has moved on since.
+    Optional<Fence> undone =
+        site.fences().reversed().stream()
+            .filter(it -> it.keepsData() && it.place().equals(to))
+            .findFirst();
+    List<NodeId> lost =
+        map.nodes().stream()
+            .filter(it -> undone.isPresent() ? !it.site().equals(to) : it.site().equals(lostPlace))
+            .map(Member::node)
+            .toList();
+    List<Integer> groups =
+        undone
+            .map(fence -> map.dataGroups().filter(it -> isKeptBy(fence, map, it)).boxed().toList())
+            .orElseGet(() -> Standbys.groupsOf(map, site.name()));
     Topology next =
-        new Reseating(
-                site.name(),
-                lostPlace,
-                map.membersOf(lostPlace).stream().map(Member::node).toList(),
-                map.site(to).orElseThrow().ring(),
-                replicas)
-            .promoting(
-                swapped,
-                Standbys.groupsOf(map, site.name()).stream()
-                    .filter(group -> mayHaveDataAt(to, map, site, group))
-                    .toList(),
-                group -> holdersAt(to, map, site, group),
-                change);
+        new Reseating(site.name(), lostPlace, lost, map.site(to).orElseThrow().ring(), replicas)
+            .promoting(swapped, groups, group -> holdersAt(to, map, site, group), change);
     if (change.seen() > 0
         && !next.equals(map)
         && site.fences().stream().anyMatch(it -> it.version() > change.seen())) {
@@ -67,14 +70,11 @@ public record Promotions(int replicas) {
    * Old nodes have pulled nothing since a promotion, and so have only the groups that it took from
    * them, with those that were split off later. Any other moves there as usual.
    */
-  private static boolean mayHaveDataAt(String place, Topology map, Site site, int group) {
-    List<Fence> earlier =
-        site.fences().stream().filter(it -> it.keepsData() && it.place().equals(place)).toList();
-    return earlier.isEmpty()
-        || earlier.getLast().group(group).isPresent()
+  private static boolean isKeptBy(Fence fence, Topology map, int group) {
+    return fence.group(group).isPresent()
         || map.splitOf(group)
-            .filter(split -> split.version() > earlier.getLast().version())
-            .filter(split -> mayHaveDataAt(place, map, site, split.parent()))
+            .filter(
+                split -> split.version() > fence.version() && isKeptBy(fence, map, split.parent()))
             .isPresent();
   }
 

@@ -16,6 +16,7 @@ import io.viewq.simulator.core.Dice;
 import io.viewq.simulator.core.World;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * A site with a standby is lost or cut off while zones move, split or switch. The operator promotes
@@ -39,7 +40,7 @@ public final class PromotionRun {
 
   public void run() {
     story.addStandby(dice.chance(0.7) ? REPLICAS : dice.between(1, 2));
-    for (int rounds = 1; rounds > 0; rounds--) {
+    for (int rounds = dice.chance(0.25) ? 2 : 1; rounds > 0; rounds--) {
       story.eras.forgetEnqueues();
       copied = dice.chance(0.9) ? story.awaitCopied() : List.of();
       change(dice.between(0, 3));
@@ -47,6 +48,7 @@ public final class PromotionRun {
     }
     story.eras.loseTrackOfResumes();
     story.story.finish();
+    machines.await("the standby is current again", 120_000, story::awaitCurrent);
   }
 
   private void loseOneSide() {
@@ -71,13 +73,13 @@ public final class PromotionRun {
     } else {
       followPromotion(fence.get(), old, isDestroyed);
     }
-    story.eras.loseTrackOfResumes();
-    operator.recoverGroups();
+    story.recoverOtherGroups();
     operator.awaitSettled(SETTLE_MILLIS);
   }
 
   private void followPromotion(Fence fence, List<Node> old, boolean isDestroyed) {
     disturb();
+    strikeDuringHandover(fence);
     boolean returnsEarly = dice.chance(0.25);
     if (returnsEarly) {
       old.forEach(Node::start);
@@ -93,9 +95,10 @@ public final class PromotionRun {
       workOnBothSides(old);
     }
     bringBack(old);
-    if (Fences.of(operator.map(), SITE).stream()
-        .flatMap(it -> it.nodes().stream())
-        .allMatch(it -> operator.map().find(it).isPresent())) {
+    if (!isUndoneAtOnce
+        && Fences.of(operator.map(), SITE).stream()
+            .flatMap(it -> it.nodes().stream())
+            .allMatch(it -> operator.map().find(it).isPresent())) {
       story.awaitConfirmed(fence);
     }
     if (!isDestroyed && !isUndoneAtOnce) {
@@ -106,6 +109,29 @@ public final class PromotionRun {
     }
     story.vouch();
     story.resume();
+    disturb();
+    story.discard();
+    if (dice.chance(0.5) && story.awaitCurrent()) {
+      var _ = operator.change(new MapChange.SwitchSite(SITE, SITE));
+    }
+  }
+
+  /** Cuts the power of a new seat while it makes replicas of its copies. */
+  private void strikeDuringHandover(Fence fence) {
+    List<Node> heirs = story.machinesAt(fence.place().equals(SITE) ? HOST : SITE);
+    for (int strikes = dice.chance(0.4) ? dice.between(1, 3) : 0; strikes > 0; strikes--) {
+      machines.runFor(dice.spread(1, 300));
+      Node heir = dice.pick(heirs);
+      // While a site is away, a power cut would leave the shared groups with one voter of three.
+      Topology map = operator.map();
+      if (Stream.of(0, map.directory())
+          .anyMatch(it -> map.group(it).assignment().names(heir.name()))) {
+        heir.crash();
+      } else {
+        heir.reboot();
+      }
+      heir.start();
+    }
   }
 
   private void workOnBothSides(List<Node> old) {
@@ -160,6 +186,19 @@ public final class PromotionRun {
   private void bringBack(List<Node> old) {
     old.forEach(Node::start);
     disturb();
+    if (dice.chance(0.3)) {
+      // It is probably turning its replicas into copies by then.
+      Node struck = dice.pick(old);
+      machines
+          .world
+          .scheduler()
+          .afterMillis(
+              dice.spread(10, 2_000),
+              () -> {
+                struck.reboot();
+                struck.start();
+              });
+    }
     story.story.reunite(
         () -> old.stream().filter(it -> !Operator.isIn(operator.map(), it)).forEach(Node::crash));
   }

@@ -143,7 +143,6 @@ final class PromotionStory {
         "the map has the kept positions",
         PATIENCE_MILLIS,
         () -> latest(fence).groups().stream().allMatch(it -> it.keptTo() != Fence.UNKNOWN));
-    story.owners.resume();
     machines.world.trace().reach("promoted");
   }
 
@@ -175,15 +174,53 @@ final class PromotionStory {
     machines.inReach().forEach(node -> eras.resuming(node.map()));
   }
 
+  /** Recovers and resumes the groups that wait, such as the host's own if its disks were lost. */
+  void recoverOtherGroups() {
+    var _ = story.owners.suspend();
+    Topology map = operator.map();
+    map.dataGroups()
+        .filter(
+            group ->
+                map.showsFounded(group)
+                    && operator.replicasOf(group).stream().noneMatch(it -> it.status().serving()))
+        .forEach(operator::recoverGroup);
+    resume();
+    story.owners.resume();
+  }
+
   void vouch() {
     var _ = operator.change(new MapChange.VouchForFence(SITE, operator.map().version()));
   }
 
+  /** Returns once no machine in reach has old data. */
+  void discard() {
+    machines.await(
+        "the old data is discarded",
+        PATIENCE_MILLIS,
+        () ->
+            operator
+                .change(new MapChange.DiscardOldData(SITE, operator.map().version()))
+                .isPresent());
+    machines.await(
+        "the old data is deleted",
+        PATIENCE_MILLIS,
+        () -> machines.inReach().stream().noneMatch(PromotionStory::hasOldData));
+  }
+
+  private static boolean hasOldData(RunningNode node) {
+    return node.map()
+        .dataGroups()
+        .mapToObj(node.host().copies()::copy)
+        .anyMatch(it -> it != null && it.copy().isFenced());
+  }
+
+  /** From then on, no zone may have two owners. */
   void awaitConfirmed(Fence fence) {
     machines.await(
         "the fence is confirmed",
         PATIENCE_MILLIS,
         () -> latest(fence).state() == Fence.State.CONFIRMED);
+    story.owners.resume();
   }
 
   /**

@@ -74,7 +74,8 @@ final class TwoErasChecker {
   void resuming(Topology map) {
     map.dataGroups()
         .filter(group -> Fences.unfencedSiteOf(map, group).isEmpty())
-        .forEach(group -> resumedEras.put(group, SplitLineage.of(map, group).lastEra()));
+        .forEach(
+            group -> resumedEras.merge(group, SplitLineage.of(map, group).lastEra(), Math::max));
   }
 
   /** Stops judging claims, since groups will be resumed without a word to it. */
