@@ -225,6 +225,19 @@ class OpenApiTest(unittest.TestCase):
         self.call("enqueue", {"queue": "job", "tasks": [{"id": "pick", "payload": 1}, pack]})
         (task,) = self.call("listTasks", queue="job", state="blocked")["tasks"]
         self.assertEqual(task["waiting_for"], ["pick"])
+        ship = {"id": "ship", "payload": 1, "after": ["pack"], "on_cancelled": "continue"}
+        self.call(
+            "enqueue",
+            {
+                "queue": "job",
+                "tasks": [it | {"tag": "order"} for it in (ship, ship | {"id": "bill"})],
+            },
+        )
+        self.call("update", {"task": "ship", "add_after": ["pick"]})
+        refusal = self.call("update", {"task": "pack", "add_after": ["ship"]})["error"]
+        self.assertEqual((refusal["cause"], refusal["task"]), ("cycle", "ship"))
+        (task,) = self.call("listTagged", tag="order", state="blocked", limit=1)["tasks"]
+        self.assertEqual(task["waiting_for"], ["pack", "pick"])
 
     def tour_locks(self) -> None:
         self.call("configure", {"lock": "aisle", "capacity": 2})

@@ -113,6 +113,21 @@ class PythonClientTest(unittest.TestCase):
             self.office.claim_task("c")
         self.assertEqual((caught.exception.locks, caught.exception.holder), (["aisle"], "robot"))
 
+    def test_an_order_gains_one_line_and_loses_another(self) -> None:
+        pack = NewTask(0, id="pack", after=["a"], on_cancelled="continue", tag="w")
+        ship = NewTask(0, id="ship", after=["pack"], tag="w")
+        self.office.enqueue("q", NewTask(0, id="a"), NewTask(0, id="b"), pack, ship)
+
+        self.office.update("pack", add_after=["b"])
+        self.office.cancel("a")
+
+        listed = [(it.waiting_for, it.on_cancelled) for it in self.zone.tagged("w", "blocked")]
+        self.assertEqual(listed, [(["b"], "continue"), (["pack"], "cancel")])
+        for task, cause in ("pack", "cycle"), ("b", "not_blocked"):
+            with self.assertRaises(viewq.TaskError) as caught:
+                self.office.update(task, add_after=["ship"])
+            self.assertEqual(caught.exception.cause, cause)
+
     def test_a_waiting_claim_is_served_once_an_aisle_opens(self) -> None:
         self.office.set_capacity("aisle", 0)
         self.office.enqueue("q", NewTask(0, id="t", locks=["pallet", "aisle"]))

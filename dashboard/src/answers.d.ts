@@ -133,6 +133,7 @@ interface Task {
   resumed?: number;
   crash_looping?: boolean;
   waiting_for?: string[];
+  on_cancelled?: "continue";
   reason?: string;
   payload?: unknown;
   result?: unknown;

@@ -187,6 +187,7 @@ class Zone(_Wrapper[viewq.Zone]):
     history = _awaited(viewq.Zone.history)
     events = _awaited(viewq.Zone.events)
     tasks = _iterated(viewq.Zone.tasks, at_once=100)
+    tagged = _iterated(viewq.Zone.tagged, at_once=100)
     queue = _awaited(viewq.Zone.queue)
     queues = _awaited(viewq.Zone.queues)
     tag = _awaited(viewq.Zone.tag)

@@ -24,6 +24,7 @@ class TaskError(ViewqError):
     state: str | None = None
     holder: str | None = None
     locks: Sequence[str] = ()  # Those of its locks that have no place left.
+    cause: str | None = None  # Such as "cycle", for an `add_after`.
 
 
 class SessionEndedError(ViewqError):
@@ -69,7 +70,7 @@ def error_of(error: Mapping[str, str]) -> ViewqError:
         case "task_not_found" | "stale_token" | "task_unavailable":
             refusal = TaskError(code, message)
             refusal.state, refusal.holder = error.get("state"), error.get("holder")
-            refusal.locks = error.get("locks", ())
+            refusal.locks, refusal.cause = error.get("locks", ()), error.get("cause")
             return refusal
         case "events_expired":
             expiry = EventsExpiredError(code, message)

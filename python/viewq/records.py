@@ -9,6 +9,7 @@ Unfinished = Literal["ready", "delayed", "blocked", "claimed", "overdue", "dead"
 State = Unfinished | Literal["completed", "cancelled"]
 Order = Literal["queues", "priority"]
 OnOverdue = Literal["hold", "requeue"]
+OnCancelled = Literal["cancel", "continue"]
 
 EventKind = Literal[
     "enqueued",
@@ -50,6 +51,7 @@ class NewTask:
     tag: str | None = None
     after: list[str] | tuple[str, ...] | None = None
     locks: list[str] | tuple[str, ...] | None = None
+    on_cancelled: OnCancelled | None = None
 
 
 @dataclass(frozen=True)
@@ -115,6 +117,7 @@ class Task(_Record):
     crash_looping: bool = False
     waiting_for: Sequence[str] = ()
     locks: Sequence[str] = ()
+    on_cancelled: OnCancelled = "cancel"
 
 
 @dataclass(frozen=True)

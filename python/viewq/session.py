@@ -134,10 +134,19 @@ class Session:
         return self._change("release", task=task.id, reason=reason, expect=seen)
 
     def update(
-        self, task_id: str, *, priority: int | None = None, queue: str | None = None
+        self,
+        task_id: str,
+        *,
+        priority: int | None = None,
+        queue: str | None = None,
+        add_after: list[str] | tuple[str, ...] | None = None,
     ) -> Change:
-        """Changes the priority or the queue of a ready, delayed or blocked task."""
-        return self._change("update", task=task_id, priority=priority, queue=queue)
+        """Changes the priority or the queue of a ready, delayed or blocked task.
+
+        `add_after` has a blocked one wait for those tasks too, unless that would be a cycle.
+        """
+        changes = _given(priority=priority, queue=queue, add_after=add_after)
+        return self._change("update", task=task_id, **changes)
 
     def cancel_all(self, *, tag: str | None = None, queue: str | None = None) -> Recalled:
         """Recalls the tasks with a tag, in a queue, or both. That holds at once."""

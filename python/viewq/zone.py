@@ -123,7 +123,17 @@ class Zone:
         of their leases, and one that is extended meanwhile can be repeated or missed.
         """
         query: dict[str, str] = {"state": state, "order": order} if order else {"state": state}
-        pages = ListingPages(lambda cursor: self._get("queues", queue, "tasks", **query, **cursor))
+        return self._listed("queues", queue, query)
+
+    def tagged(self, tag: str, state: Unfinished = "ready") -> Iterator[Task]:
+        """Yields a tag's tasks in one state, queue by queue.
+
+        A claimed task that is extended meanwhile can be repeated or missed.
+        """
+        return self._listed("tags", tag, {"state": state})
+
+    def _listed(self, kind: str, name: str, query: Mapping[str, str]) -> Iterator[Task]:
+        pages = ListingPages(lambda cursor: self._get(kind, name, "tasks", **query, **cursor))
         return map(Task.of, Flattened(map(itemgetter("tasks"), pages)))
 
     def queue(self, name: str) -> Queue:

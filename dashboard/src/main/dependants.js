@@ -90,7 +90,9 @@ export function describeDependants(action, { certain, possible, candidates, isEx
 /** @param {Cancellation} cancellation @param {Queue[]} queues @param {AbortSignal} signal */
 async function follow({ zone, covers, isCertain }, queues, signal) {
   const tasks = await readBlocked(zone, queues, signal);
-  const waiters = waitersById([...tasks.values()].filter((task) => !covers(task)));
+  const waiters = waitersById(
+    [...tasks.values()].filter((task) => !covers(task) && task.on_cancelled !== "continue"),
+  );
   const unread = [...waiters.keys()].filter((id) => !tasks.has(id));
   const readOn = async () => {
     for (let id = unread.pop(); id !== undefined; id = unread.pop()) {

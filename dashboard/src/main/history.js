@@ -69,6 +69,7 @@ function summary(task) {
     ["Holder", userText(holder)],
     ["Wave", userText(tag)],
     ["Waits for", state === "blocked" && awaited(task)],
+    ["If one is cancelled", state === "blocked" && task.on_cancelled && "It goes on"],
     ["Enqueued", moment(enqueued_at)],
     ["Last claimed", moment(claimed_at)],
     [state === "delayed" ? "Delayed until" : "End of lease", moment(due_at)],

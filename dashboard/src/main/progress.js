@@ -9,7 +9,7 @@ import { counted, number, printable, readingsOf } from "./format.js";
 import { TONES } from "./history.js";
 import { followLinks, goTo } from "./links.js";
 import { poll } from "./poll.js";
-import { QueueTasks } from "./queue-tasks.js";
+import { TaskPages } from "./task-pages.js";
 import { nameOf, readCounts } from "./task-set.js";
 
 const REST_MS = 2_000;
@@ -55,16 +55,15 @@ function begin(bearer, set) {
   const abandoned = current.signal;
   fill(byId("progress-name"), "Progress of ", ...nameOf(set));
   byId("progress-age").hidden = true;
-  byId("progress-list").hidden = set.kind !== "queue";
   show("progress-counts", "looking", () => [note("empty", "Looking…")]);
   show("progress-actions", "none", () => []);
   byId("progress").scrollIntoView({ block: "nearest" });
-  const tasks = set.kind === "queue" ? new QueueTasks(set, () => hurry(), abandoned) : undefined;
+  const tasks = new TaskPages(set, () => hurry(), abandoned);
   /** @type {Counts | undefined} */
   let counts;
   hurry = poll(async () => {
     const beganAtMs = Date.now();
-    const [reading] = await Promise.allSettled([readCounts(set), tasks?.refresh()]);
+    const [reading] = await Promise.allSettled([readCounts(set), tasks.refresh()]);
     if (!abandoned.aborted) {
       if (reading.status === "fulfilled") {
         counts = reading.value;

@@ -52,6 +52,7 @@ for (const [zone, device] of Object.entries(DEVICES)) {
     await page.getByLabel("The wave's tag").fill(`${tag} `);
     await tap(page, "Show");
     await sees(page, "#progress", /25% finished: 75 of 300 tasks75 completed3 claimed222 ready/);
+    await sees(page, "#progress-tasks", /ready.*pick/);
     assert.ok(await page.evaluate(() => document.documentElement.scrollWidth <= screen.width));
     await photograph(page, `wave-${zone}`);
 
@@ -249,6 +250,8 @@ test("a recall counts the tasks that wait for its own", async (t) => {
   enqueue("chain", 1, "--id", "n", "--after", "m", "--after", "held", "--tag", "N");
   enqueue("chain", 2, "--after", "n", "--tag", "N");
   enqueue("chain", 1, "--after", "held", "--tag", "N");
+  enqueue("chain", 1, "--id", "goes-on", "--after", "m", "--on-cancelled", "continue");
+  enqueue("chain", 1, "--after", "goes-on");
   enqueue("chain", 1, "--id", "apart");
   enqueue("chain", 5, "--after", "apart", "--tag", "N");
   const page = await open(t, "#zone=chain&tag=M");

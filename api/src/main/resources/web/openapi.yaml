@@ -402,7 +402,7 @@ paths:
     post:
       tags: [Writes]
       operationId: update
-      summary: Change a ready, delayed or blocked task's priority or queue
+      summary: Change a waiting task's priority or queue, or add to what a blocked one waits for
       parameters:
         - $ref: "#/components/parameters/Zone"
         - $ref: "#/components/parameters/OperationId"
@@ -420,7 +420,15 @@ paths:
                 where: { $ref: "#/components/schemas/Where" }
                 priority: { $ref: "#/components/schemas/Priority" }
                 queue: { $ref: "#/components/schemas/Name" }
-              examples: [{ where: { tag: wave-7, queue: pick }, priority: -1, queue: express }]
+                add_after:
+                  description: Further tasks for a blocked `task` to wait for. A cycle gives 409.
+                  type: array
+                  minItems: 1
+                  maxItems: 100
+                  items: { $ref: "#/components/schemas/TaskId" }
+              examples:
+                - { where: { tag: wave-7, queue: pick }, priority: -1, queue: express }
+                - { task: pack-1, add_after: [pick-2] }
             example: { task: order-1, priority: -1 }
       responses:
         "200":
@@ -612,6 +620,36 @@ paths:
           description: >-
             One page, which may be short or empty and still have a `next`. Ready tasks come in claim
             order, and claimed ones oldest claim first.
+          content:
+            application/json:
+              schema:
+                allOf: [$ref: "#/components/schemas/Ordered"]
+                required: [tasks]
+                properties:
+                  tasks: { type: array, items: { $ref: "#/components/schemas/Task" } }
+                  next: { $ref: "#/components/schemas/Next" }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/zones/{zone}/tags/{tag}/tasks:
+    get:
+      tags: [Reads]
+      operationId: listTagged
+      summary: List a tag's tasks in one unfinished state
+      parameters:
+        - $ref: "#/components/parameters/Zone"
+        - { name: tag, in: path, required: true, schema: { $ref: "#/components/schemas/Name" } }
+        - name: state
+          in: query
+          required: true
+          schema: { enum: [ready, delayed, blocked, claimed, overdue, dead] }
+        - { name: order, in: query, description: Delayed and held tasks come so anyway., schema: { enum: [due] } }
+        - $ref: "#/components/parameters/Limit"
+        - $ref: "#/components/parameters/After"
+      responses:
+        "200":
+          description: >-
+            One page, which may be short or empty and still have a `next`. Tasks come queue by queue. One
+            that is extended or moved between two pages can be repeated or missed.
           content:
             application/json:
               schema:
@@ -1795,6 +1833,9 @@ components:
           type: array
           maxItems: 100
           items: { $ref: "#/components/schemas/TaskId" }
+        on_cancelled:
+          description: With `continue`, it only stops waiting for a task in `after` that is cancelled.
+          enum: [cancel, continue]
         reply_to:
           $ref: "#/components/schemas/Name"
           description: The queue that gets `{task, state, worker?, result?}` for its outcome.
@@ -1880,6 +1921,7 @@ components:
         result: { $ref: "#/components/schemas/Payload" }
         reason: { type: string, description: That of the last `requeue` or `release`. }
         waiting_for: { type: array, items: { type: string }, description: "If it is blocked, what is left of its `after`." }
+        on_cancelled: { enum: [continue], description: Absent for `cancel`. }
         resumed: { type: integer, format: int32, minimum: 1, description: How many sessions its holder has opened while holding it. }
         crash_looping: { const: true, description: "`resumed` has passed its queue's `max_attempts`." }
         episode: { type: integer, format: int64, minimum: 1, description: "For a held or dead task, in a search or with the header `Viewq-Episodes: true`. Each claim, and each death, has another." }
@@ -1993,11 +2035,11 @@ components:
           properties:
             code: { type: string }
             message: { type: string, description: The cause and what to do. }
-            cause: { type: string, description: "`quarantined`, with `no_quorum` or `task_unavailable`, if the zone waits for a resume." }
+            cause: { type: string, description: "`quarantined`, with `no_quorum` or `task_unavailable`, if the zone waits for a resume. For an `add_after`: `not_blocked`, `cycle` or `too_many_steps`." }
             state: { $ref: "#/components/schemas/State" }
             holder: { type: string }
             locks: { type: array, items: { type: string }, description: Those of the task's locks that have no place left. }
-            task: { type: string, description: "In a `complete` of many tasks, the first that was refused." }
+            task: { type: string, description: "The first of the `tasks` of a `complete`, or of the ids to wait for, that was refused." }
             generation: { $ref: "#/components/schemas/Generation" }
             next: { type: string }
         position: { $ref: "#/components/schemas/Count" }

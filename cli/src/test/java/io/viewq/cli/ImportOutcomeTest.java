@@ -64,6 +64,20 @@ class ImportOutcomeTest {
   }
 
   @Test
+  void rowsThatContinueAreHeldUpOnlyByADeadTask() throws IOException {
+    String steps = "id,after,On cancelled\npack-1,pick-1,Continue\nship-1,pack-1,\n";
+    succeed(load("onward", "id\npick-1\npick-2\n"));
+    succeed(cluster.viewq("cancel onward pick-1"));
+    succeed(cluster.viewq("requeue onward pick-2 " + claim("onward") + " --dead"));
+
+    succeed(load("onward", steps));
+    succeed(load("onward", steps));
+
+    assertRefused(load("onward", steps.replace("-1", "-2")), "2 tasks were cancelled or held up");
+    assertBad(load("onward", steps.replace("Continue", "go")), "Write cancel or continue");
+  }
+
+  @Test
   void rowsWhoseHoldersWereAskedToStopAreNamed() throws IOException {
     String wave = "id,tag,after\npick-1,w,\npack-1,w,pick-1\npick-2,w,\n";
     succeed(load("held", wave));

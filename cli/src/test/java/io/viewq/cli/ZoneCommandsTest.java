@@ -14,6 +14,7 @@ import io.viewq.protocol.wire.Enqueued;
 import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.protocol.wire.Found;
 import io.viewq.protocol.wire.NewTask;
+import io.viewq.protocol.wire.OnCancelled;
 import io.viewq.protocol.wire.OnOverdue;
 import io.viewq.protocol.wire.QueueInfo;
 import io.viewq.protocol.wire.QueueSettings;
@@ -60,6 +61,20 @@ class ZoneCommandsTest extends CommandTest {
                 .setPaused(false)
                 .setOnOverdue(OnOverdue.REQUEUE)
                 .build());
+  }
+
+  @Test
+  void ordersCanChange() {
+    assertThat(sentBy("update dock pack --add-after a --add-after b").getUpdate().getAddAfterList())
+        .containsExactly("a", "b");
+    node.reply = Reply.newBuilder().setEnqueued(Enqueued.getDefaultInstance()).build();
+    assertThat(
+            sentBy("enqueue dock pack 0 --after a --on-cancelled continue")
+                .getEnqueue()
+                .getTasks(0)
+                .getOnCancelled())
+        .isEqualTo(OnCancelled.CONTINUE);
+    assertThat(viewq("tasks dock pack --tag noon").err()).contains("either a QUEUE or --tag");
   }
 
   @Test

@@ -222,6 +222,14 @@ public final class Session {
     return operation(Write.newBuilder().setUpdate(update), Reply::getChanged);
   }
 
+  /** Has a blocked task wait for those too. It fails if that would be a cycle, or is too late. */
+  public Operation<Changed> addAfter(String task, String... ids) {
+    if (ids.length == 0) {
+      throw new IllegalArgumentException("give at least one task to wait for");
+    }
+    return update(Update.newBuilder().setTask(task).addAllAddAfter(Arrays.asList(ids)).build());
+  }
+
   /**
    * Recalls the tasks with a tag, in a queue, or both: it cancels those that nobody holds, and asks
    * the holders of the others to stop. That holds at once, however many they are.

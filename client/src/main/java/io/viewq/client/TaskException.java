@@ -1,6 +1,7 @@
 package io.viewq.client;
 
 import io.viewq.protocol.wire.Failure;
+import io.viewq.protocol.wire.FailureCause;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.TaskState;
 import java.util.List;
@@ -23,6 +24,11 @@ public final class TaskException extends ViewqException {
   /** Returns those of an unavailable task's locks that have no place left. */
   public List<String> locks() {
     return reply().getFailure().getLocksList();
+  }
+
+  /** Tells apart the refusals of an {@code add_after}, among others. */
+  public FailureCause failureCause() {
+    return reply().getFailure().getCause();
   }
 
   /** Returns the worker that holds an unavailable task or its lock. */

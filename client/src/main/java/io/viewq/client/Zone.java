@@ -148,7 +148,12 @@ public final class Zone {
     return tasks(ListTasks.newBuilder().setQueue(queue).setState(state).build());
   }
 
-  /** Reads any page of a queue's tasks, in any order. Only the last page has no {@code next}. */
+  /** The same for a tag's tasks, which come queue by queue. */
+  public Call<TaskPage> tagged(String tag, TaskState state) {
+    return tasks(ListTasks.newBuilder().setTag(tag).setState(state).build());
+  }
+
+  /** Reads any page of a queue's or a tag's tasks. Only the last page has no {@code next}. */
   public Call<TaskPage> tasks(ListTasks page) {
     return call(request().setListTasks(page), Reply::getTasks);
   }

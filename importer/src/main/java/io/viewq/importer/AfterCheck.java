@@ -1,6 +1,7 @@
 package io.viewq.importer;
 
 import io.viewq.importer.AwaitedIds.Standing;
+import io.viewq.protocol.wire.OnCancelled;
 import io.viewq.protocol.wire.TaskInfo;
 import io.viewq.protocol.wire.TaskState;
 import java.io.IOException;
@@ -74,7 +75,9 @@ public final class AfterCheck {
    */
   public void checkOutside(TaskReader reader, boolean reopensCancelled, BadRows bad)
       throws IOException, InterruptedException {
-    Predecessors predecessors = new Predecessors(reader, (zone, id, _) -> noteStalled(zone, id));
+    Predecessors predecessors =
+        new Predecessors(
+            reader, (zone, id, obstacle) -> noteStalled(zone, id, obstacle.getState()));
     forEachWait(Standing.OUTSIDE, (to, _, id) -> lookUp(reader, predecessors, to.zone(), id));
     reader.finish();
     forEachWait(
@@ -96,27 +99,32 @@ public final class AfterCheck {
   }
 
   /** Takes a row's task that is dead, cancelled or about to be. */
-  void noteStalled(String zone, String id) {
-    awaited.set(zone, id, Standing.STALLED);
+  void noteStalled(String zone, String id, TaskState state) {
+    awaited.set(zone, id, state == TaskState.DEAD ? Standing.STALLED : Standing.CALLED_OFF);
   }
 
   /** Once all rows are in, counts those that a stalled task has blocked or cancelled. */
   public void findStalled(TaskReader reader, Tally tally) throws IOException, InterruptedException {
-    if (awaited.hasAny(Standing.STALLED)) {
+    if (awaited.hasAny(Standing.STALLED) || awaited.hasAny(Standing.CALLED_OFF)) {
       spool.forEachRow(
           (to, row) ->
               row.task().getAfterList().stream()
-                  .filter(id -> awaited.of(to.zone(), id) == Standing.STALLED)
+                  .filter(id -> stops(awaited.of(to.zone(), id), row.task().getOnCancelled()))
                   .findFirst()
                   .ifPresent(cause -> countIfStalled(reader, to, row, cause, tally)));
       reader.finish();
     }
   }
 
+  private static boolean stops(Standing step, OnCancelled onCancelled) {
+    return step == Standing.STALLED
+        || (step == Standing.CALLED_OFF && onCancelled == OnCancelled.CANCEL);
+  }
+
   private void countIfStalled(
       TaskReader reader, Destination to, Batch.Row row, String cause, Tally tally) {
     String id = ids.named(to, row).getId();
-    noteStalled(to.zone(), id);
+    awaited.set(to.zone(), id, awaited.of(to.zone(), cause));
     reader.read(
         to.zone(),
         id,

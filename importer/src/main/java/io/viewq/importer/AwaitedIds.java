@@ -20,7 +20,9 @@ final class AwaitedIds {
     UNKNOWN,
     /** It is completed, or nothing is known that would keep it from that. */
     EXPECTED,
-    /** It is dead, cancelled or about to be, or waits for such a task. */
+    /** It is cancelled or about to be, or will be along with such a task. */
+    CALLED_OFF,
+    /** It is dead, or waits for a dead task. */
     STALLED
   }
 

@@ -7,6 +7,7 @@ import static java.util.function.Predicate.not;
 import com.google.protobuf.ByteString;
 import io.viewq.api.http.TaskLine;
 import io.viewq.protocol.wire.NewTask;
+import io.viewq.protocol.wire.OnCancelled;
 import io.viewq.state.validation.InvalidRequestException;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -131,6 +132,7 @@ final class Columns {
       task.addAllAfter(
           JSON_ARRAY.matcher(after).matches() ? TaskLine.readAfter(after) : List.of(after));
     }
+    task.setOnCancelled(onCancelledIn(cell(Field.ON_CANCELLED, cells)));
     for (int column : lockColumns) {
       task.addAllLocks(locksIn(column < cells.size() ? cells.get(column) : ""));
     }
@@ -140,6 +142,16 @@ final class Columns {
         task,
         cell(Field.PRIORITY, cells),
         cell(Field.DELAY_MS, cells));
+  }
+
+  private static OnCancelled onCancelledIn(@Nullable String cell) throws InvalidRequestException {
+    String word = cell == null ? "" : Spelling.visible(cell);
+    if (word.equalsIgnoreCase("continue")) {
+      return OnCancelled.CONTINUE;
+    } else if (word.isEmpty() || word.equalsIgnoreCase("cancel") || Values.isPlaceholder(word)) {
+      return OnCancelled.CANCEL;
+    }
+    throw invalid("`on_cancelled` is '%.60s'. Write cancel or continue.".formatted(word));
   }
 
   /** A list that was taken for one name would lock nothing that other tasks need. */

@@ -23,6 +23,7 @@ public enum Field {
       "(run|start|come|do|only)s?after|deps|depend(ent|ant|ing|s)?((up)?on)?|wait(s|ing)?(for|on)|await"
           + "|block(edby|er)|pred|prereq|precondition|preced(edby|ing)|requires|follows|needs"
           + "|(prev|previous|prior)(task|step|job)(id)?s?|vorg(ä|ae?)nger"),
+  ON_CANCELLED("(on|if|when)cancel+(ed|ation)?"),
   REPLY_TO("reply.*|respon(d|se)(to|queue)");
 
   private static final Pattern BETWEEN_WORDS =
@@ -75,6 +76,10 @@ public enum Field {
   private boolean resembles(String heading) {
     if (this == LOCKS) {
       return false; // Such a heading resembles LOCK.
+    } else if (this == ON_CANCELLED) {
+      return variants
+          .matcher(Spelling.letters(heading))
+          .matches(); // Cancelled is an ordinary word.
     } else if (this == AFTER) {
       // It is an ordinary word in a heading, such as Ship after.
       String whole = AFTER_SUFFIX.matcher(Spelling.letters(heading)).replaceFirst("");

@@ -1,5 +1,6 @@
 package io.viewq.importer;
 
+import io.viewq.protocol.wire.OnCancelled;
 import io.viewq.protocol.wire.TaskInfo;
 import io.viewq.protocol.wire.TaskState;
 import java.util.ArrayDeque;
@@ -12,8 +13,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the tasks that are <em>obstacles</em>, which is to be dead, cancelled or about to be, or
- * that wait for one, however many steps lie between. Each task is read once, even if many of those
- * that are followed wait for it.
+ * that wait for one, however many steps lie between. Only a dead one stops a task that continues.
+ * Each task is read once, even if many of those that are followed wait for it.
  */
 public final class Predecessors {
   /** Hears once of each task that was followed or read, if it is or waits for an obstacle. */
@@ -26,6 +27,7 @@ public final class Predecessors {
   private static final class Step {
     final Name name;
     final List<Step> waiters = new ArrayList<>(1);
+    boolean survivesCancelled;
     @Nullable TaskInfo obstacle;
 
     Step(Name name) {
@@ -55,6 +57,7 @@ public final class Predecessors {
       spread(step, task.toBuilder().clearPayload().build());
       return;
     }
+    step.survivesCancelled = task.getOnCancelled() == OnCancelled.CONTINUE;
     for (String id : task.getWaitingForList()) {
       Step awaited = steps.computeIfAbsent(new Name(step.name.zone(), id), this::read);
       if (awaited.obstacle == null) {
@@ -74,7 +77,8 @@ public final class Predecessors {
   private void spread(Step first, TaskInfo obstacle) {
     Deque<Step> reached = new ArrayDeque<>(List.of(first));
     for (Step step = reached.poll(); step != null; step = reached.poll()) {
-      if (step.obstacle == null) {
+      if (step.obstacle == null
+          && (!step.survivesCancelled || obstacle.getState() == TaskState.DEAD)) {
         step.obstacle = obstacle;
         listener.heldUp(step.name.zone(), step.name.id(), obstacle);
         reached.addAll(step.waiters);

@@ -1,5 +1,6 @@
 package io.viewq.importer;
 
+import io.viewq.protocol.wire.OnCancelled;
 import io.viewq.protocol.wire.TaskInfo;
 import io.viewq.protocol.wire.TaskState;
 import java.util.Iterator;
@@ -38,13 +39,14 @@ record RepeatedSteps(TaskReader reader, BiPredicate<String, String> isInFile, Ba
           zone,
           id,
           step ->
-              problemWith(zone, id, step)
+              problemWith(zone, row, id, step)
                   .ifPresentOrElse(
                       problem -> bad.add(row.line(), problem), () -> checkNext(zone, row, steps)));
     }
   }
 
-  private Optional<String> problemWith(String zone, String id, Optional<TaskInfo> step) {
+  private Optional<String> problemWith(
+      String zone, Batch.Row row, String id, Optional<TaskInfo> step) {
     if (step.isEmpty()) {
       return isInFile.test(zone, id)
           ? Optional.of(
@@ -52,10 +54,12 @@ record RepeatedSteps(TaskReader reader, BiPredicate<String, String> isInFile, Ba
                   .formatted(id))
           : Optional.empty();
     }
-    return step.get().getState() == TaskState.COMPLETED
+    TaskState state = step.get().getState();
+    return state == TaskState.COMPLETED
+            || (state == TaskState.CANCELLED && row.task().getOnCancelled() == OnCancelled.CONTINUE)
         ? Optional.empty()
         : Optional.of(
-            "Its task is in already, and does not wait for '%s'. Cancel that task and give --reopen-cancelled, or give this row another id."
+            "Its task is in already, and does not wait for '%s'. Add that with 'viewq update --add-after', or cancel the task and give --reopen-cancelled."
                 .formatted(id));
   }
 }

@@ -11,7 +11,6 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeSet;
-import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Counts what became of the rows that the cluster has answered for. Any thread may call it. */
@@ -50,7 +49,12 @@ public final class Tally {
   /** A row whose task is held. Only a read tells whether its holder has been asked to stop. */
   private record Held(long line, String zone, String id) {}
 
-  private final BiConsumer<String, String> onStalled;
+  /** Hears of each row's task that is dead, cancelled or about to be. */
+  interface StallListener {
+    void stalled(String zone, String id, TaskState state);
+  }
+
+  private final StallListener onStalled;
   private final List<Held> held = new ArrayList<>();
   private final Map<TaskState, Long> existingByState = new EnumMap<>(TaskState.class);
   private final TreeSet<LeftOut> leftOut = new TreeSet<>(comparingLong(LeftOut::line));
@@ -62,8 +66,7 @@ public final class Tally {
   private long cancelRequested;
   private long stalled;
 
-  /** Takes what hears the zone and id of each row's task that is dead, cancelled or about to be. */
-  Tally(BiConsumer<String, String> onStalled) {
+  Tally(StallListener onStalled) {
     this.onStalled = onStalled;
   }
 
@@ -142,7 +145,7 @@ public final class Tally {
   }
 
   private void listAsStalling(long line, String zone, String id, TaskState state) {
-    onStalled.accept(zone, id);
+    onStalled.stalled(zone, id, state);
     list(new LeftOut(line, zone, id, Terminal.word(state), false, null));
   }
 

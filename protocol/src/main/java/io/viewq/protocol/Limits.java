@@ -12,6 +12,7 @@ public final class Limits {
   public static final int HISTORY_EVENTS = 100;
   public static final int QUEUES_PER_CLAIM = 32;
   public static final int AWAITED_TASKS = 100;
+  public static final int LINKS_SEARCHED_FOR_CYCLE = 5_000;
   public static final int LOCKS_PER_TASK = 8;
   public static final int LOCK_CAPACITY = 1_000_000;
   public static final int LISTED_HOLDERS = 1_000;

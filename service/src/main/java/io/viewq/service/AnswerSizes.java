@@ -167,7 +167,7 @@ final class AnswerSizes {
         switch (request.getKindCase()) {
           case OPEN_SESSION -> request.getOpenSession().getWorker();
           case GET_WORKER -> request.getGetWorker().getWorker();
-          case LIST_TASKS -> request.getListTasks().getQueue();
+          case LIST_TASKS -> request.getListTasks().getQueue() + request.getListTasks().getTag();
           default -> request.getKindCase().name();
         };
     return cellOf(request.getZone(), subject);

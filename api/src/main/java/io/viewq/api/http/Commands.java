@@ -16,6 +16,7 @@ import io.viewq.protocol.wire.Enqueue;
 import io.viewq.protocol.wire.Expected;
 import io.viewq.protocol.wire.Extend;
 import io.viewq.protocol.wire.NewTask;
+import io.viewq.protocol.wire.OnCancelled;
 import io.viewq.protocol.wire.OnOverdue;
 import io.viewq.protocol.wire.OpenSession;
 import io.viewq.protocol.wire.ReadEvents;
@@ -68,6 +69,7 @@ final class Commands {
           .optional("priority", sint64(NewTask.PRIORITY_FIELD_NUMBER))
           .optional("delay_ms", int64(NewTask.DELAY_MS_FIELD_NUMBER))
           .optional("after", Commands::readAfter)
+          .optional("on_cancelled", Commands::readOnCancelled)
           .optional("lock", text(NewTask.LOCK_FIELD_NUMBER))
           .optional("locks", Commands::readLocks)
           .optional("reply_to", text(NewTask.REPLY_TO_FIELD_NUMBER))
@@ -160,7 +162,8 @@ final class Commands {
           .optional("task", taskId(Update.TASK_FIELD_NUMBER))
           .optional("where", object(Update.WHERE_FIELD_NUMBER, WHERE))
           .optional("priority", sint64(Update.PRIORITY_FIELD_NUMBER))
-          .optional("queue", text(Update.QUEUE_FIELD_NUMBER));
+          .optional("queue", text(Update.QUEUE_FIELD_NUMBER))
+          .optional("add_after", Commands::readAddedSteps);
 
   private static final Shape<WireWriter> CONFIGURE =
       Shape.<WireWriter>empty()
@@ -333,6 +336,25 @@ final class Commands {
 
   static void readAfter(WireWriter task, JsonBody json) throws InvalidRequestException {
     json.array(Limits.AWAITED_TASKS, () -> task.text(NewTask.AFTER_FIELD_NUMBER, json.string()));
+  }
+
+  private static void readAddedSteps(WireWriter update, JsonBody json)
+      throws InvalidRequestException {
+    int count =
+        json.array(
+            Limits.AWAITED_TASKS, () -> update.text(Update.ADD_AFTER_FIELD_NUMBER, json.string()));
+    Fields.count("add_after", count, Limits.AWAITED_TASKS);
+  }
+
+  private static void readOnCancelled(WireWriter task, JsonBody json)
+      throws InvalidRequestException {
+    task.numberUnlessZero(
+        NewTask.ON_CANCELLED_FIELD_NUMBER,
+        switch (json.string()) {
+          case "cancel" -> OnCancelled.CANCEL_VALUE;
+          case "continue" -> OnCancelled.CONTINUE_VALUE;
+          default -> -1; // Validation refuses it.
+        });
   }
 
   static void readLocks(WireWriter task, JsonBody json) throws InvalidRequestException {

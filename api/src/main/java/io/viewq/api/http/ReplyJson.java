@@ -10,9 +10,9 @@ import io.viewq.protocol.wire.Configured;
 import io.viewq.protocol.wire.EnqueuedTask;
 import io.viewq.protocol.wire.EventPage;
 import io.viewq.protocol.wire.Failure;
-import io.viewq.protocol.wire.FailureCause;
 import io.viewq.protocol.wire.Found;
 import io.viewq.protocol.wire.LockInfo;
+import io.viewq.protocol.wire.OnCancelled;
 import io.viewq.protocol.wire.QuarantineInfo;
 import io.viewq.protocol.wire.QueueInfo;
 import io.viewq.protocol.wire.QueueSettings;
@@ -145,8 +145,9 @@ public final class ReplyJson {
         .stringsIfAny("locks", failure.getLocksList())
         .putIf(failure.hasTask(), "task", failure.getTask())
         .putIf(failure.hasNext(), "next", failure.getNext());
-    if (failure.getCause() == FailureCause.QUARANTINED) {
-      json.put("cause", failure.getCause());
+    switch (failure.getCause()) {
+      case QUARANTINED, CYCLE, TOO_MANY_STEPS, NOT_BLOCKED -> json.put("cause", failure.getCause());
+      default -> {} // The others are for nodes and the native clients.
     }
     if (failure.hasGeneration()) {
       json.put("generation", failure.getGeneration());
@@ -274,6 +275,9 @@ public final class ReplyJson {
         .putIfSet("crash_looping", task.getCrashLooping());
     if (task.getWaitingForCount() > 0) {
       json.strings("waiting_for", task.getWaitingForList());
+    }
+    if (task.getOnCancelled() == OnCancelled.CONTINUE) {
+      json.put("on_cancelled", task.getOnCancelled());
     }
     if (task.getResumed() > 0) {
       json.put("resumed", task.getResumed());

@@ -59,12 +59,18 @@ final class ZoneRoutes {
       return findVerb(zone, path.getFirst());
     }
     String name = path.get(1);
-    if (path.size() == 3 && path.getFirst().equals("queues") && path.getLast().equals("tasks")) {
+    boolean isOfTag = path.getFirst().equals("tags");
+    if (path.size() == 3
+        && (isOfTag || path.getFirst().equals("queues"))
+        && path.getLast().equals("tasks")) {
       return call(
           HttpMethod.GET,
           LISTING_PARAMETERS,
           zone,
-          (to, _, target) -> to.setListTasks(listing(name, target.query())));
+          (to, _, target) -> {
+            ListTasks.Builder listing = listing(target.query());
+            return to.setListTasks(isOfTag ? listing.setTag(name) : listing.setQueue(name));
+          });
     }
     if (path.size() == 3 && path.getFirst().equals("tasks") && path.getLast().equals("history")) {
       return get(zone, (to, _, _) -> to.setGetHistory(GetHistory.newBuilder().setTask(name)));
@@ -204,10 +210,10 @@ final class ZoneRoutes {
     return GetOperation.newBuilder().setSession(id.session()).setSeq(id.seq());
   }
 
-  private static ListTasks.Builder listing(String queue, Map<String, String> query)
+  private static ListTasks.Builder listing(Map<String, String> query)
       throws InvalidRequestException {
     ListTasks.Builder listing =
-        ListTasks.newBuilder().setQueue(queue).setState(state(query.getOrDefault("state", "")));
+        ListTasks.newBuilder().setState(state(query.getOrDefault("state", "")));
     if (query.containsKey("order")) {
       if (!"due".equals(query.get("order"))) {
         throw invalid("`order` can only be due. Leave it out for the usual order.");

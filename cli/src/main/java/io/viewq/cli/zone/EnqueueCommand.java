@@ -14,6 +14,7 @@ import io.viewq.protocol.Limits;
 import io.viewq.protocol.wire.Enqueue;
 import io.viewq.protocol.wire.EnqueuedTask;
 import io.viewq.protocol.wire.NewTask;
+import io.viewq.protocol.wire.OnCancelled;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.TaskInfo;
 import io.viewq.protocol.wire.TaskState;
@@ -81,6 +82,12 @@ public final class EnqueueCommand extends WriteCommand {
       description = "Stay blocked until that task is completed. May be repeated.")
   private List<String> after = new ArrayList<>();
 
+  @Option(
+      names = "--on-cancelled",
+      paramLabel = "cancel|continue",
+      description = "What to do if one of those is cancelled (default: cancel).")
+  private OnCancelled onCancelled = OnCancelled.CANCEL;
+
   /** The task itself, or one that it waits for, if that is dead, cancelled or about to be. */
   private Optional<TaskInfo> obstacle = Optional.empty();
 
@@ -92,7 +99,7 @@ public final class EnqueueCommand extends WriteCommand {
     }
     NewTask.Builder task = NewTask.newBuilder().setPriority(priority).setDelayMs(delay.toMillis());
     id.ifPresent(task::setId);
-    task.addAllAfter(after);
+    task.addAllAfter(after).setOnCancelled(onCancelled);
     if (locks.size() == 1) {
       task.setLock(locks.getFirst());
     } else {
@@ -151,7 +158,7 @@ public final class EnqueueCommand extends WriteCommand {
       if (task.getConflict()) {
         throw notAdded(
             task,
-            "is that of a %s task with another queue, payload, lock, tag, --reply-to or --after, or a shorter --delay. Look it up with 'viewq task' first: if it has only been moved to another queue, it is yours already. If yours is other work, choose another id%s."
+            "is that of a %s task with another queue, payload, lock, tag, --reply-to, --after or --on-cancelled, or a shorter --delay. Look it up with 'viewq task' first: if it has only been moved to another queue, it is yours already. If yours is other work, choose another id%s."
                 .formatted(
                     Terminal.word(task.getState()),
                     task.getState() == TaskState.COMPLETED

@@ -1,5 +1,6 @@
 package io.viewq.cli.zone;
 
+import io.viewq.admin.CommandException;
 import io.viewq.admin.ExitCode;
 import io.viewq.client.OperationId;
 import io.viewq.client.ViewqException;
@@ -43,14 +44,17 @@ public final class QueryCommands {
   }
 
   /** {@code viewq tasks}. */
-  @Command(name = "tasks", description = "Lists a queue's tasks in one state.")
+  @Command(name = "tasks", description = "Lists a queue's or a tag's tasks in one state.")
   public static final class TasksCommand extends ZoneCommand {
     private enum Order {
       DUE
     }
 
-    @Parameters(index = "1", paramLabel = "QUEUE")
-    private String queue;
+    @Parameters(index = "1", arity = "0..1", paramLabel = "QUEUE")
+    private Optional<String> queue;
+
+    @Option(names = "--tag", paramLabel = "NAME", description = "In place of a queue.")
+    private Optional<String> tag;
 
     @Option(
         names = "--state",
@@ -72,7 +76,12 @@ public final class QueryCommands {
 
     @Override
     Reply replyFrom(Zone zone) {
-      ListTasks.Builder page = ListTasks.newBuilder().setQueue(queue).setState(state);
+      if (queue.isPresent() == tag.isPresent()) {
+        throw CommandException.usage("give either a QUEUE or --tag");
+      }
+      ListTasks.Builder page = ListTasks.newBuilder().setState(state);
+      queue.ifPresent(page::setQueue);
+      tag.ifPresent(page::setTag);
       order.ifPresent(_ -> page.setOrder(ListOrder.DUE));
       limit.ifPresent(page::setLimit);
       after.ifPresent(page::setAfter);

@@ -13,6 +13,7 @@ import io.viewq.protocol.wire.Enqueued;
 import io.viewq.protocol.wire.EnqueuedTask;
 import io.viewq.protocol.wire.Failure;
 import io.viewq.protocol.wire.LockInfo;
+import io.viewq.protocol.wire.OnCancelled;
 import io.viewq.protocol.wire.QueueInfo;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Resolved;
@@ -214,6 +215,7 @@ final class ReplyText {
         .row("queue", task.getQueue())
         .row("state", task.getState())
         .row("waiting for", String.join(", ", task.getWaitingForList()))
+        .row("on cancelled", task.getOnCancelled() == OnCancelled.CONTINUE ? "continue" : "")
         .row("priority", task.getPriority())
         .row("attempt", task.getAttempt())
         .row("holder", task.getHolder())
@@ -232,10 +234,12 @@ final class ReplyText {
   }
 
   private void tasks(TaskPage page) {
-    Table table = new Table("TASK", "STATE", "PRIORITY", "ATTEMPT", "HOLDER", "LOCK", "PAYLOAD");
+    Table table =
+        new Table("TASK", "QUEUE", "STATE", "PRIORITY", "ATTEMPT", "HOLDER", "LOCK", "PAYLOAD");
     for (TaskInfo task : page.getTasksList()) {
       table.row(
           task.getId(),
+          task.getQueue(),
           task.getState(),
           task.getPriority(),
           task.getAttempt(),

@@ -8,6 +8,8 @@ import io.viewq.protocol.wire.OnOverdue;
 import io.viewq.protocol.wire.Update;
 import io.viewq.protocol.wire.Write;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -31,7 +33,10 @@ public final class SupervisorCommands {
   }
 
   /** {@code viewq update}. */
-  @Command(name = "update", description = "Changes the priority or queue of waiting tasks.")
+  @Command(
+      name = "update",
+      description =
+          "Changes the priority or queue of waiting tasks, or adds to what one waits for.")
   public static final class UpdateCommand extends ChangeTasksCommand {
 
     @Option(names = "--priority", paramLabel = "N", description = "A new priority.")
@@ -40,9 +45,15 @@ public final class SupervisorCommands {
     @Option(names = "--queue", paramLabel = "QUEUE", description = "Move it there.")
     private Optional<String> queue;
 
+    @Option(
+        names = "--add-after",
+        paramLabel = "TASK",
+        description = "Have a blocked task wait for that one too. May be repeated.")
+    private List<String> addAfter = new ArrayList<>();
+
     @Override
     Write.Builder write() {
-      Update.Builder update = Update.newBuilder();
+      Update.Builder update = Update.newBuilder().addAllAddAfter(addAfter);
       giveTasksTo(update::setTask, update::setWhere);
       priority.ifPresent(update::setPriority);
       queue.ifPresent(update::setQueue);

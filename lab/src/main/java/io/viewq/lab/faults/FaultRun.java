@@ -214,7 +214,7 @@ public final class FaultRun {
     Duration window = Duration.ofMillis(setup.retryWindowMillis());
     try (Traffic traffic = new Traffic(nodes, credentials, window, recorder)) {
       say(recorder, "the load starts");
-      traffic.start(plan.load(), setup.sites(), dice.split());
+      traffic.start(plan.load(), setup.sites(), !setup.mayHaveOlderNodes(), dice.split());
       weather.last(recorder.nowNanos() + plan.duration().toNanos(), watcher, traffic.zones());
       say(recorder, "deciding all operations, and reading the final state");
       require(traffic.finish(RECOVERY_LIMIT), "some requests were never answered");

@@ -14,7 +14,9 @@ import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.protocol.wire.Event;
 import io.viewq.protocol.wire.EventPage;
 import io.viewq.protocol.wire.Failure;
+import io.viewq.protocol.wire.FailureCause;
 import io.viewq.protocol.wire.LockInfo;
+import io.viewq.protocol.wire.OnCancelled;
 import io.viewq.protocol.wire.OnOverdue;
 import io.viewq.protocol.wire.QueueInfo;
 import io.viewq.protocol.wire.QueueList;
@@ -103,7 +105,11 @@ public final class HttpReplies {
             .setMessage(string(error, "message"));
     error.optional("state").ifPresent(_ -> failure.setState(state(error)));
     error.optional("holder").ifPresent(holder -> failure.setHolder(holder.stringValue()));
+    error.path("locks").forEach(lock -> failure.addLocks(lock.stringValue()));
     error.optional("task").ifPresent(task -> failure.setTask(task.stringValue()));
+    error
+        .optional("cause")
+        .ifPresent(_ -> failure.setCause(constant(FailureCause.class, error, "cause")));
     error.optional("generation").ifPresent(it -> failure.setGeneration(it.longValue()));
     return failure.build();
   }
@@ -226,6 +232,8 @@ public final class HttpReplies {
             .setPriority(number(task, "priority"))
             .setAttempt(task.required("attempt").intValue())
             .setCancelRequested(task.required("cancel_requested").booleanValue());
+    task.optional("on_cancelled")
+        .ifPresent(_ -> info.setOnCancelled(constant(OnCancelled.class, task, "on_cancelled")));
     task.path("waiting_for").forEach(id -> info.addWaitingFor(id.stringValue()));
     task.optional("payload").ifPresent(payload -> info.setPayload(text(payload)));
     task.optional("result").ifPresent(result -> info.setResult(text(result)));

@@ -81,9 +81,9 @@ public final class HttpRequests {
   }
 
   private static String listing(ListTasks list) {
-    return "queues/%s/tasks?state=%s&limit=%d%s"
+    return "%s/tasks?state=%s&limit=%d%s"
         .formatted(
-            escape(list.getQueue()),
+            list.hasTag() ? "tags/" + escape(list.getTag()) : "queues/" + escape(list.getQueue()),
             word(list.getState()),
             list.getLimit(),
             list.hasAfter() ? "&after=" + escape(list.getAfter()) : "");
@@ -143,7 +143,8 @@ public final class HttpRequests {
         Update update = write.getUpdate();
         yield about(update.getTask(), update.getWhere())
             .putIf(update.hasPriority(), "priority", update.getPriority())
-            .putIf(update.hasQueue(), "queue", update.getQueue());
+            .putIf(update.hasQueue(), "queue", update.getQueue())
+            .putIf(update.getAddAfterCount() > 0, "add_after", update.getAddAfterList());
       }
       case CONFIGURE -> body(write.getConfigure());
       case COMMAND_NOT_SET -> throw new IllegalArgumentException("a write has no command");
@@ -159,6 +160,7 @@ public final class HttpRequests {
         .putIf(task.hasTag(), "tag", task.getTag())
         .putIf(task.hasLock(), "lock", task.getLock())
         .putIf(task.getAfterCount() > 0, "after", task.getAfterList())
+        .putIf(task.getOnCancelledValue() != 0, "on_cancelled", word(task.getOnCancelled()))
         .putIf(task.hasReplyTo(), "reply_to", task.getReplyTo());
   }
 

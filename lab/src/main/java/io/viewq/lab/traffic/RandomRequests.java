@@ -20,6 +20,7 @@ import io.viewq.protocol.wire.GetWorker;
 import io.viewq.protocol.wire.ListQueues;
 import io.viewq.protocol.wire.ListTasks;
 import io.viewq.protocol.wire.NewTask;
+import io.viewq.protocol.wire.OnCancelled;
 import io.viewq.protocol.wire.QueueInfo;
 import io.viewq.protocol.wire.Release;
 import io.viewq.protocol.wire.Reply;
@@ -51,6 +52,9 @@ final class RandomRequests {
   /** The tasks of its last enqueue that later ones may wait for. */
   private List<String> awaitable = List.of();
 
+  /** The last task with an id that it has had wait for others. */
+  private String lastStep = "missing";
+
   RandomRequests(Site site, SplittableRandom dice) {
     this.site = site;
     this.dice = dice;
@@ -63,6 +67,11 @@ final class RandomRequests {
     }
     if (roll >= 98) {
       return actOnWave();
+    }
+    if (roll >= 95 && site.isAtLevel3) {
+      Update.Builder update = Update.newBuilder().setTask(lastStep);
+      awaitable.stream().filter(id -> !id.equals(lastStep)).forEach(update::addAddAfter);
+      return Write.newBuilder().setUpdate(update);
     }
     if (roll >= 86) {
       return meddleWith(site.anyRecent(dice));
@@ -83,8 +92,9 @@ final class RandomRequests {
       case 4, 5 -> request.setListQueues(ListQueues.getDefaultInstance());
       case 6 ->
           request.setListTasks(
-              ListTasks.newBuilder()
-                  .setQueue(any(Site.QUEUES))
+              (site.isAtLevel3 && oneIn(3)
+                      ? ListTasks.newBuilder().setTag(recentWave())
+                      : ListTasks.newBuilder().setQueue(any(Site.QUEUES)))
                   .setState(any(Site.UNFINISHED))
                   .setLimit(1 + dice.nextInt(30)));
       default -> request.setGetWorker(GetWorker.newBuilder().setWorker(worker));
@@ -242,6 +252,10 @@ final class RandomRequests {
       }
       while (!awaitable.isEmpty() && oneIn(3)) {
         task.addAfter(any(awaitable));
+      }
+      if (site.isAtLevel3 && task.getAfterCount() > 0) {
+        lastStep = task.hasId() ? task.getId() : lastStep;
+        task.setOnCancelled(oneIn(2) ? OnCancelled.CONTINUE : OnCancelled.CANCEL);
       }
       boolean isStep = task.getAfterCount() > 0 || mayBeAwaited(task.getId());
       if (!queue.equals(Site.FLASH) && oneIn(5)) {

@@ -47,6 +47,10 @@ final class Site {
   private static final int REMEMBERED = 64;
 
   final String zone;
+
+  /** Whether the cluster takes the fields of that level. */
+  final boolean isAtLevel3;
+
   final List<String> workers = new ArrayList<>();
   final AtomicLong lastTaskNumber = new AtomicLong();
 
@@ -55,7 +59,8 @@ final class Site {
 
   private final AtomicReferenceArray<ClaimedTask> recent = new AtomicReferenceArray<>(REMEMBERED);
 
-  Site(String zone) {
+  Site(String zone, boolean isAtLevel3) {
+    this.isAtLevel3 = isAtLevel3;
     this.zone = zone;
     for (int i = 0; i < REMEMBERED; i++) {
       recent.set(i, ClaimedTask.newBuilder().setId("missing").setToken(1).build());

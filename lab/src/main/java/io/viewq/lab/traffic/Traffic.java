@@ -64,7 +64,7 @@ public final class Traffic implements AutoCloseable {
    * Starts the devices, in zones that the cluster has never seen. Those are spread over the shared
    * groups and the cluster's sites of these names.
    */
-  public void start(Load load, List<String> siteNames, SplittableRandom dice) {
+  public void start(Load load, List<String> siteNames, boolean isAtLevel3, SplittableRandom dice) {
     String prefix =
         "faults-" + Long.toString(System.currentTimeMillis(), Character.MAX_RADIX) + "-";
     List<String> prefixes =
@@ -76,7 +76,7 @@ public final class Traffic implements AutoCloseable {
     Duration perRequest = Duration.ofSeconds(load.devices()).dividedBy(load.rate());
     double harmonic = IntStream.rangeClosed(1, load.zones()).mapToDouble(rank -> 1.0 / rank).sum();
     for (int rank = 1; rank <= load.zones(); rank++) {
-      Site site = new Site(prefixes.get((rank - 1) % prefixes.size()) + rank);
+      Site site = new Site(prefixes.get((rank - 1) % prefixes.size()) + rank, isAtLevel3);
       sites.add(site);
       zones.add(site.zone);
       Request ofZone = site.request().setReadEvents(ReadEvents.getDefaultInstance()).build();

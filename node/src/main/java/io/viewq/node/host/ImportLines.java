@@ -2,6 +2,7 @@ package io.viewq.node.host;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.viewq.protocol.wire.OnCancelled;
 import io.viewq.protocol.wire.TaskInfo;
 import io.viewq.protocol.wire.TaskState;
 import io.viewq.state.zones.SurrenderedTask;
@@ -43,6 +44,9 @@ final class ImportLines {
       ArrayNode after = line.putArray("after");
       info.getWaitingForList().forEach(id -> after.add(asGivenId(id)));
       line.put("delay_ms", task.terms().getDelayMs());
+      if (info.getOnCancelled() == OnCancelled.CONTINUE) {
+        line.put("on_cancelled", "continue");
+      }
     } else if (info.getState() != TaskState.READY) {
       describeState(info, line.putObject("state"));
     }

@@ -21,6 +21,7 @@ import io.viewq.protocol.wire.GetWorker;
 import io.viewq.protocol.wire.ListQueues;
 import io.viewq.protocol.wire.ListTasks;
 import io.viewq.protocol.wire.NewTask;
+import io.viewq.protocol.wire.OnCancelled;
 import io.viewq.protocol.wire.OnOverdue;
 import io.viewq.protocol.wire.Release;
 import io.viewq.protocol.wire.Request;
@@ -42,10 +43,14 @@ final class Commands {
 
   private final Dice dice;
   private final int largestPayloadBytes;
+  private final boolean isAtLevel3;
   private final List<String> tasks = new ArrayList<>(List.of("never-enqueued"));
+  private final List<String> steps = new ArrayList<>(List.of("never-enqueued"));
   private int named;
 
-  Commands(Dice dice) {
+  /** Takes whether the cluster is at that level from its start, and so takes every field. */
+  Commands(Dice dice, boolean isAtLevel3) {
+    this.isAtLevel3 = isAtLevel3;
     this.dice = dice;
     this.largestPayloadBytes = dice.spread(8, 2_000);
   }
@@ -67,7 +72,9 @@ final class Commands {
       case 13 -> write.setRelease(release());
       case 14 ->
           write.setUpdate(
-              Update.newBuilder().setTask(task()).setPriority(priority()).setQueue(queue()));
+              isAtLevel3 && dice.chance(0.5)
+                  ? addAfter()
+                  : Update.newBuilder().setTask(task()).setPriority(priority()).setQueue(queue()));
       case 15 -> onMany();
       default -> write.setConfigure(configure());
     };
@@ -111,8 +118,9 @@ final class Commands {
       case 8 -> request.setGetLock(GetLock.newBuilder().setLock(lock()));
       default ->
           request.setListTasks(
-              ListTasks.newBuilder()
-                  .setQueue(queue())
+              (isAtLevel3 && dice.chance(0.4)
+                      ? ListTasks.newBuilder().setTag(tag())
+                      : ListTasks.newBuilder().setQueue(queue()))
                   .setState(dice.pick(Audit.UNFINISHED))
                   .setLimit(5));
     };
@@ -134,6 +142,10 @@ final class Commands {
       } else if (dice.chance(0.1)) {
         task.addAfter(task());
       }
+      if (isAtLevel3 && task.hasId() && task.getAfterCount() > 0) {
+        steps.add(task.getId());
+        task.setOnCancelled(dice.chance(0.4) ? OnCancelled.CONTINUE : OnCancelled.CANCEL);
+      }
       if (dice.chance(0.3)) {
         task.setLock(lock());
       }
@@ -149,6 +161,18 @@ final class Commands {
       }
     }
     return enqueue;
+  }
+
+  private Update.Builder addAfter() {
+    String step = dice.pick(steps.subList(Math.max(0, steps.size() - 3), steps.size()));
+    Update.Builder update = Update.newBuilder().setTask(step);
+    for (int count = dice.spread(1, 3); count > 0; count--) {
+      String id = dice.chance(0.3) ? steps.getLast() : task();
+      if (!id.equals(step)) {
+        update.addAddAfter(id);
+      }
+    }
+    return update;
   }
 
   private Requeue.Builder requeue() {

@@ -2,6 +2,7 @@ package io.viewq.simulator.clients;
 
 import io.viewq.group.NodeId;
 import io.viewq.simulator.core.Dice;
+import io.viewq.state.tasks.LogVersion;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -49,7 +50,11 @@ public final class Workload {
     if (stopped) {
       return;
     }
-    List<Commands> commands = zones.stream().map(_ -> new Commands(dice.fork())).toList();
+    boolean isAtLevel3 =
+        LogVersion.at(clients.cluster.setup().firstProgram().highestLevel())
+            .isAtLeast(LogVersion.V8);
+    List<Commands> commands =
+        zones.stream().map(_ -> new Commands(dice.fork(), isAtLevel3)).toList();
     for (int i = 0; i < zones.size(); i++) {
       feeders.add(new Feeder(clients, zones.get(i), commands.get(i)));
     }

@@ -24,6 +24,7 @@ public enum Effect {
   CANCEL,
   RELEASE,
   UPDATE,
+  ADD_AFTER,
   CANCEL_WHERE,
   RELEASE_WHERE,
   UPDATE_WHERE,
@@ -38,6 +39,7 @@ public enum Effect {
   GET_HISTORY,
   LIST_QUEUES,
   LIST_TASKS,
+  LIST_TAG,
   READ_EVENTS;
 
   /** Takes the situations that some runs have reached. */
@@ -65,6 +67,7 @@ public enum Effect {
       case CANCEL -> write.hasCancel() && reply.hasChanged();
       case RELEASE -> write.hasRelease() && reply.hasChanged();
       case UPDATE -> write.hasUpdate() && reply.hasChanged();
+      case ADD_AFTER -> write.getUpdate().getAddAfterCount() > 0 && reply.hasChanged();
       case CANCEL_WHERE -> reply.getRecalled().getCancelled() > 0;
       case RELEASE_WHERE -> reply.getReleased() > 0;
       case UPDATE_WHERE -> reply.getUpdated() > 0;
@@ -79,6 +82,9 @@ public enum Effect {
       case GET_HISTORY -> reply.hasHistory();
       case LIST_QUEUES -> reply.getQueues().getQueuesCount() > 0;
       case LIST_TASKS -> reply.getTasks().getTasksCount() > 0;
+      case LIST_TAG ->
+          answered.attempt().operation().request().getListTasks().hasTag()
+              && reply.getTasks().getTasksCount() > 0;
       case READ_EVENTS -> reply.getEvents().getEventsCount() > 0;
     };
   }

@@ -9,18 +9,25 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Looks up the ids in an enqueue's {@code after}. An unknown one refuses the whole request, so this
- * comes before any task is created, and must foresee which will be.
+ * Looks up the ids in an enqueue's {@code after}, or an update's {@code add_after}. An unknown one
+ * refuses the whole request, so this comes before any task is created, and must foresee which will
+ * be.
  */
 final class AwaitedIds {
   /**
-   * What one new task's {@code after} comes to.
+   * What one task's list comes to.
    *
-   * @param cancelled the first id that is cancelled already. The task then waits for none.
-   * @param completedDueMillis the least {@link EarlierSteps#dueMillisOf} the completed ones, if any
+   * @param cancelled the first id that is cancelled already, unless the task survives that. It then
+   *     waits for none.
+   * @param causes the cancelled ids that decide what becomes of the task
+   * @param finishedDueMillis the least {@link EarlierSteps#dueMillisOf} the finished ones, if any
    */
-  record Verdict(List<String> unfinished, @Nullable String cancelled, long completedDueMillis) {
-    static final Verdict FREE = new Verdict(List.of(), null, NEVER);
+  record Verdict(
+      List<String> unfinished,
+      @Nullable String cancelled,
+      List<String> causes,
+      long finishedDueMillis) {
+    static final Verdict FREE = new Verdict(List.of(), null, List.of(), NEVER);
 
     boolean isFree() {
       return cancelled == null && unfinished.isEmpty();
@@ -51,15 +58,24 @@ final class AwaitedIds {
     return enqueue.hasSteps() ? new AwaitedIds(tables, zone, nowMillis).judge(enqueue) : List.of();
   }
 
+  /** Judges the ids that an update adds to a task. */
+  static Verdict ofAdded(List<String> ids, Task task, Tables tables, long nowMillis)
+      throws Refusal {
+    return new AwaitedIds(tables, task.zone.text(), nowMillis).judge(ids, task.survivesCancelled);
+  }
+
   private List<Verdict> judge(LoggedEnqueue enqueue) throws Refusal {
     List<Verdict> verdicts = new ArrayList<>(enqueue.taskCount());
     for (LoggedTask task = enqueue.tasks(); task.next(); ) {
       String id = task.hasId() ? task.id() : null;
       boolean isCreated = id == null || isFree(id, enqueue);
-      Verdict verdict = isCreated ? judge(task.after()) : Verdict.FREE;
+      Verdict verdict = isCreated ? judge(task.after(), task.survivesCancelled()) : Verdict.FREE;
       if (isCreated && id != null) {
-        TaskState state = verdict.cancelled() == null ? TaskState.BLOCKED : TaskState.CANCELLED;
-        steps.put(id, new Step(state, NEVER));
+        steps.put(
+            id,
+            verdict.cancelled() == null
+                ? new Step(TaskState.BLOCKED, NEVER)
+                : cancelledNow(verdict.finishedDueMillis()));
       }
       verdicts.add(verdict);
     }
@@ -74,9 +90,9 @@ final class AwaitedIds {
         : IdUse.ofGiven(Keys.task(zone, id), enqueue, tables, nowMillis).isFreeFor(enqueue);
   }
 
-  private Verdict judge(List<String> after) throws Refusal {
+  private Verdict judge(List<String> after, boolean survivesCancelled) throws Refusal {
     List<String> unfinished = new ArrayList<>(after.size());
-    String cancelled = null;
+    List<String> cancelled = new ArrayList<>();
     long dueMillis = NEVER;
     for (String id : new LinkedHashSet<>(after)) {
       tables.budget().spendOnTask();
@@ -84,17 +100,28 @@ final class AwaitedIds {
       Step step = steps.computeIfAbsent(id, this::lookUp);
       switch (step.state()) {
         case null -> throw Refusal.notFound().about(id);
-        case CANCELLED -> cancelled = cancelled == null ? id : cancelled;
-        case COMPLETED -> dueMillis = Math.min(dueMillis, step.dueMillis());
+        case CANCELLED -> cancelled.add(id);
+        case COMPLETED -> {}
         default -> unfinished.add(id);
       }
+      dueMillis = Math.min(dueMillis, step.dueMillis());
     }
-    return new Verdict(cancelled == null ? unfinished : List.of(), cancelled, dueMillis);
+    return survivesCancelled || cancelled.isEmpty()
+        ? new Verdict(unfinished, null, cancelled, dueMillis)
+        : new Verdict(List.of(), cancelled.getFirst(), cancelled.subList(0, 1), dueMillis);
   }
 
   private Step lookUp(String id) {
     IdUse use = IdUse.of(Keys.task(zone, id), tables, nowMillis);
+    if (use.live() != null && use.state() == TaskState.CANCELLED) { // A recall has yet to reach it.
+      return cancelledNow(EarlierSteps.earlierOf(NEVER, use.live().stepsAlarm));
+    }
     FinishedTask finished = use.finished();
     return new Step(use.state(), finished == null ? NEVER : EarlierSteps.dueMillisOf(finished));
+  }
+
+  private Step cancelledNow(long earlierDueMillis) {
+    return new Step(
+        TaskState.CANCELLED, Math.min(earlierDueMillis, tables.finished().deadlineFrom(nowMillis)));
   }
 }

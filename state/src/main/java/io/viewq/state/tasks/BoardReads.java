@@ -5,6 +5,7 @@ import io.viewq.protocol.Limits;
 import io.viewq.protocol.ZonePrefix;
 import io.viewq.protocol.wire.ClaimedTask;
 import io.viewq.protocol.wire.History;
+import io.viewq.protocol.wire.ListTasks;
 import io.viewq.protocol.wire.LockInfo;
 import io.viewq.protocol.wire.QueueInfo;
 import io.viewq.protocol.wire.QueueList;
@@ -20,6 +21,7 @@ import io.viewq.rows.Name;
 import io.viewq.state.events.EventReads;
 import io.viewq.state.events.Scope;
 import java.util.Comparator;
+import java.util.function.Function;
 import java.util.function.ToIntFunction;
 
 /** Answers reads. They run on one replica only, so they must change no row. */
@@ -212,7 +214,10 @@ final class BoardReads {
   }
 
   private TaskPage.Builder page(Request request) throws Refusal {
-    return new Listing(tables, request.getListTasks(), task -> describe(request, task))
-        .page(request.getZone());
+    ListTasks listing = request.getListTasks();
+    Function<Task, TaskInfo> describe = task -> describe(request, task);
+    return listing.hasTag()
+        ? new TagListing(tables, request.getZone(), listing, describe).page()
+        : new Listing(tables, listing, describe).page(request.getZone());
   }
 }

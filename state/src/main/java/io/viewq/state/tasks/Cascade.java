@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param dependants the finished task's {@link Task#dependants}
  * @param cancelledId its id if it was cancelled, or null if it was completed
  * @param by the worker that finished it, unless a timer did
- * @param alarm for a completion from level 3, see {@link EarlierSteps#handOver}
+ * @param alarm from level 3 on, see {@link EarlierSteps#handOver}
  */
 record Cascade(
     String zone,

@@ -90,7 +90,9 @@ final class Command {
 
       case CANCEL -> cancel(write.getCancel());
       case RELEASE -> release(write.getRelease());
-      case UPDATE -> update(write.getUpdate());
+      case UPDATE -> {
+        return update(write.getUpdate());
+      }
       case CONFIGURE -> {
         Configure configure = write.getConfigure();
         Configured.Builder done =
@@ -358,10 +360,16 @@ final class Command {
         && (!expected.hasEpisode() || expected.getEpisode() == task.episode());
   }
 
-  private void update(Update update) throws Refusal {
-
+  private boolean update(Update update) throws Refusal {
     Task task = unfinished(update.getTask());
-    if (!task.isWaiting() && task.state != TaskState.BLOCKED) {
+    AddedSteps added = null;
+    if (update.getAddAfterCount() > 0) {
+      added = AddedSteps.check(task, update.getAddAfterList(), tables, nowMillis);
+      if (added == null) {
+        return false;
+      }
+      task = unfinished(update.getTask());
+    } else if (!task.isWaiting() && task.state != TaskState.BLOCKED) {
       throw unavailable(task);
     }
     lifecycle.update(
@@ -369,7 +377,9 @@ final class Command {
         update.hasQueue() ? update.getQueue() : task.queue.text(),
         update.hasPriority() ? update.getPriority() : task.priority,
         nowMillis);
-    result.changed(tables.states().of(task));
+    result.changed(
+        tables.states().of(added == null ? task : added.apply(tables, lifecycle, nowMillis)));
+    return true;
   }
 
   private Configured.Builder configure(Configure configure) {

@@ -46,7 +46,7 @@ final class Dependants {
     return tables.jobs().hasCascadeIn(zone) || tables.bulk().hasRecallIn(zone);
   }
 
-  /** Takes a new task with its ticket, and unfinished ones. Any row may leave the cache. */
+  /** Takes a task with its ticket, and unfinished ones. Any row may leave the cache. */
   List<Awaited> link(Task task, List<String> ids) {
     List<Awaited> links = new ArrayList<>(ids.size());
     for (String id : ids) {
@@ -80,7 +80,7 @@ final class Dependants {
     if (task.dependants != 0) {
       String cancelledId = last == TaskState.CANCELLED ? task.id() : null;
       Rank alarm =
-          cancelledId == null && tables.budget().version().isAtLeast(LogVersion.V8)
+          tables.budget().version().isAtLeast(LogVersion.V8)
               ? tables.earlierSteps().handOver(task, nowMillis)
               : null;
       noted.add(
@@ -150,7 +150,7 @@ final class Dependants {
       }
       Prerequisites left = before.without(cascade.dependants());
       task.prerequisites = left;
-      if (cascade.cancelledId() != null) {
+      if (cascade.cancelledId() != null && !task.survivesCancelled) {
         lifecycle.cancelBlocked(task, reasonFor(cascade.cancelledId()), nowMillis);
       } else if (left.tasks().isEmpty()) {
         lifecycle.unblock(task, left.delayMillis(), nowMillis);

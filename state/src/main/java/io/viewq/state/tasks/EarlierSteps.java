@@ -1,6 +1,5 @@
 package io.viewq.state.tasks;
 
-import io.viewq.protocol.wire.TaskState;
 import io.viewq.rows.Key;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -10,9 +9,8 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps the completed steps before an unfinished task from being forgotten, or a resend of its
- * order would have them done again. They are those in its {@code after}, those in theirs, and so
- * on.
+ * Keeps the finished steps before an unfinished task from being forgotten, or a resend of its order
+ * would have them done again. They are those in its {@code after}, those in theirs, and so on.
  *
  * <p>Most orders are over long before their first step is due to be forgotten, so nothing is done
  * ahead of time. A task that has such steps only gets an <em>alarm</em>, for when the first of them
@@ -34,35 +32,33 @@ record EarlierSteps(Tables tables) {
   /** A step that is soon to be forgotten, or has such steps before it. */
   private record Due(Key key, long deadlineMillis) {}
 
-  /** Returns when the first of a completed task and the steps before it may be forgotten. */
-  static long dueMillisOf(FinishedTask completed) {
-    return earlierOf(completed.deadlineMillis(), completed.task().stepsAlarm);
+  /** Returns when the first of a finished task and the steps before it may be forgotten. */
+  static long dueMillisOf(FinishedTask finished) {
+    return earlierOf(finished.deadlineMillis(), finished.task().stepsAlarm);
   }
 
-  private static long earlierOf(long millis, @Nullable Rank alarm) {
+  static long earlierOf(long millis, @Nullable Rank alarm) {
     return alarm == null ? millis : Math.min(millis, alarm.value());
   }
 
-  /** Takes a new task that names completed ones, and the least {@link #dueMillisOf} those. */
+  /** Takes a task that has just named finished ones, and the least {@link #dueMillisOf} those. */
   void watchNew(Task task, long dueMillis, long nowMillis) {
     // An alarm in the past would bring back what some replicas have dropped.
     watch(task, Math.max(dueMillis, tables.finished().forgettingMillisAt(nowMillis) + 1));
   }
 
   /**
-   * Takes a blocked task before a completion is taken off its prerequisites, and what {@link
+   * Takes a blocked task before a finished one is taken off its prerequisites, and what {@link
    * #handOver} gave for that. The caller saves the task.
    */
   void takeOver(Task task, Prerequisites prerequisites, Rank handedOver) {
-    if (task.waits == null) {
-      task.waits = new EnqueuedWaits(0, prerequisites.ids(), /* areAllKnown= */ false);
-    }
+    task.waits = EnqueuedWaits.ofBlocked(task, prerequisites);
     watch(task, handedOver.value());
   }
 
   /**
-   * Takes a task that is being completed, and returns an alarm that stands in for those of its
-   * dependants until the completion has reached them all. It is then {@linkplain #remove removed}.
+   * Takes a task that is finishing, and returns an alarm that stands in for those of its dependants
+   * until its outcome has reached them all. It is then {@linkplain #remove removed}.
    */
   Rank handOver(Task task, long nowMillis) {
     long dueMillis = earlierOf(tables.finished().deadlineFrom(nowMillis), task.stepsAlarm);
@@ -121,7 +117,7 @@ record EarlierSteps(Tables tables) {
     for (int i = 0; i < steps.size(); i++) {
       tables.room().make();
       FinishedTask step = finished.lookUp(Keys.task(zone, steps.get(i)), 0, nowMillis);
-      if (step == null || step.task().state != TaskState.COMPLETED) {
+      if (step == null) {
         continue;
       }
       if (dueMillisOf(step) >= soonMillis) {
@@ -151,7 +147,7 @@ record EarlierSteps(Tables tables) {
 
   /** Returns false if some found no room. */
   private static boolean addStepsBefore(Task task, List<String> steps, Set<String> seen) {
-    for (String id : task.waits == null ? List.<String>of() : task.waits.after()) {
+    for (String id : task.waits == null ? List.<String>of() : task.waits.allIds()) {
       if (!seen.contains(id)) {
         if (steps.size() == MOST_STEPS) {
           return false;

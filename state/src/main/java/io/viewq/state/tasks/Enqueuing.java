@@ -178,10 +178,11 @@ final class Enqueuing {
     task.locks = given.locks();
     task.replyTo = given.replyTo();
     task.tag = given.tag();
+    task.survivesCancelled = given.survivesCancelled();
     if (version().isAtLeast(LogVersion.V8)) {
       RepeatCheck.record(given, task);
-      if (after.completedDueMillis() != AwaitedIds.NEVER) {
-        tables.earlierSteps().watchNew(task, after.completedDueMillis(), nowMillis);
+      if (after.finishedDueMillis() != AwaitedIds.NEVER) {
+        tables.earlierSteps().watchNew(task, after.finishedDueMillis(), nowMillis);
       }
     } else {
       task.payloadHash = PayloadComparison.hashToStore(payload);
@@ -192,6 +193,7 @@ final class Enqueuing {
             given.delayMillis(),
             given.isLockUnused() ? enqueue.freeAtTicket() : 0,
             enqueue.taskCount() >= BULK_TASKS);
+    lifecycle.catchUpWithCauses(zone, after, nowMillis);
     if (after.isFree()) {
       lifecycle.create(task, arrival, nowMillis);
     } else {

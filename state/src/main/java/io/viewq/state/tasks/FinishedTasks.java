@@ -80,7 +80,9 @@ final class FinishedTasks {
    */
   void renew(Key task, OptionalLong stepsDueMillis, long groupMillis) {
     FinishedTask finished = Linked.row(lookUp(task, 0, groupMillis), task);
-    if (finished.task().stepsAlarm != null && stepsDueMillis.isPresent()) {
+    // A task that was cancelled before any of its steps had finished has no alarm yet.
+    boolean hasSteps = finished.task().waits != null && !finished.task().waits.allIds().isEmpty();
+    if (hasSteps && stepsDueMillis.isPresent()) {
       finished.task().stepsAlarm = Rank.of(stepsDueMillis.getAsLong(), 0);
     }
     store(finished.renewedUntil(deadlineFrom(groupMillis)), groupMillis);

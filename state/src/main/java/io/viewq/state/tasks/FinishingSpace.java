@@ -85,6 +85,13 @@ public final class FinishingSpace {
     }
   }
 
+  /** Gives an unfinished task more to remember. */
+  void setWaits(Task task, EnqueuedWaits waits) {
+    count(task, -1);
+    task.waits = waits;
+    count(task, 1);
+  }
+
   void leaveOut(long splitOffTasks) {
     this.splitOffTasks = splitOffTasks;
     report();
@@ -132,7 +139,7 @@ public final class FinishingSpace {
         0, splitOffTasks == 0 ? bytes : bytes / Math.max(1, tasks) * (tasks - splitOffTasks));
   }
 
-  /** It goes only by what never changes in a task, so that the task takes away what it added. */
+  /** It goes only by what cannot change unseen, so that the task takes away what it added. */
   private static long bytesOf(Task task) {
     int nameBytes =
         task.key.length() + bytesOf(task.lock) + bytesOf(task.tag) + bytesOf(task.replyTo);
@@ -146,11 +153,14 @@ public final class FinishingSpace {
         + bytesOf(task.waits);
   }
 
-  /** Only those that are all known were there from the task's beginning. */
+  /** Those that are not all known came to the task without {@link #setWaits}. */
   private static int bytesOf(@Nullable EnqueuedWaits waits) {
     int bytes = 0;
     if (waits != null && waits.areAllKnown()) {
       for (String id : waits.after()) {
+        bytes += bytesOf(id);
+      }
+      for (String id : waits.added()) {
         bytes += bytesOf(id);
       }
     }

@@ -21,6 +21,7 @@ public final class Instructions {
   public static final int HAS_AFTER = 1 << 2;
   public static final int HAS_DIGEST = 1 << 3;
   public static final int HAS_LOCKS = 1 << 4;
+  public static final int SURVIVES_CANCELLED = 1 << 5;
 
   private Instructions() {}
 }

@@ -64,10 +64,7 @@ final class Lifecycle {
 
   /** Creates a task that waits for others, or is cancelled at once because one of them was. */
   void createBlocked(Task task, Arrival arrival, AwaitedIds.Verdict after, long nowMillis) {
-    Task recalled = after.cancelled() == null ? null : tables.find(task.zone, after.cancelled());
-    if (recalled != null) {
-      catchUp(recalled, nowMillis); // In the feed, a cause comes before its effect.
-    }
+
     tables.recentKeys().note(task.key);
     events.record(task, Kind.ENQUEUED, nowMillis);
     task.ticket = tables.ledger().nextTicket();
@@ -82,6 +79,16 @@ final class Lifecycle {
     } else {
       tables.live().addRow(task);
       cancelBlocked(task, Dependants.reasonFor(after.cancelled()), nowMillis);
+    }
+  }
+
+  /** In the feed, a recalled task's cancellation comes before what it does to a new dependant. */
+  void catchUpWithCauses(Name zone, AwaitedIds.Verdict after, long nowMillis) {
+    for (int i = 0; i < after.causes().size(); i++) {
+      Task recalled = tables.find(zone, after.causes().get(i));
+      if (recalled != null) {
+        catchUp(recalled, nowMillis);
+      }
     }
   }
 

@@ -22,7 +22,8 @@ final class LoggedTask {
           | Instructions.HAS_TAG
           | Instructions.HAS_AFTER
           | Instructions.HAS_DIGEST
-          | Instructions.HAS_LOCKS;
+          | Instructions.HAS_LOCKS
+          | Instructions.SURVIVES_CANCELLED;
 
   private final RowReader in;
   private int count;
@@ -167,6 +168,11 @@ final class LoggedTask {
 
   List<String> after() {
     return hasAfter() ? in.seek(afterAt).list(RowReader::text) : List.of();
+  }
+
+  /** See {@link Task#survivesCancelled}. Only one that {@link #hasAfter} does. */
+  boolean survivesCancelled() {
+    return has(Instructions.SURVIVES_CANCELLED);
   }
 
   /** See {@link RepeatCheck}. A message below level 3 has none. */

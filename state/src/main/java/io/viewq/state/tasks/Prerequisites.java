@@ -3,6 +3,7 @@ package io.viewq.state.tasks;
 import io.viewq.rows.RowReader;
 import io.viewq.rows.RowWriter;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * What a blocked task still waits for.
@@ -15,6 +16,10 @@ record Prerequisites(List<Awaited> tasks, long delayMillis) {
 
   List<String> ids() {
     return tasks.stream().map(Awaited::id).toList();
+  }
+
+  Prerequisites with(List<Awaited> more) {
+    return new Prerequisites(Stream.concat(tasks.stream(), more.stream()).toList(), delayMillis);
   }
 
   Prerequisites without(long dependants) {

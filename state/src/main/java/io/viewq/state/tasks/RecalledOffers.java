@@ -90,8 +90,10 @@ record RecalledOffers(
     BulkRule fate = tables.states().comingFate(task);
     if (fate.isCancelRequested()) {
       for (Key queue : claim.queues()) {
-        // Its own dependants are cancelled too, and may reply to any queue.
-        if (task.dependants != 0 || queue.secondText().equals(task.replyTo)) {
+        // Its own dependants may reply to any queue, and from level 3 on go on in any.
+        if (task.dependants != 0 && tables.budget().version().isAtLeast(LogVersion.V8)) {
+          refilled.put(queue, ANY_PRIORITY);
+        } else if (task.dependants != 0 || queue.secondText().equals(task.replyTo)) {
           refilled.merge(queue, REPLY_PRIORITY, Math::max);
         }
       }

@@ -44,6 +44,12 @@ final class Refusal extends Exception {
         Failure.newBuilder().setState(TaskState.READY).setCause(FailureCause.QUARANTINED));
   }
 
+  /** Refuses an {@code add_after} of a task in that state. */
+  static Refusal cannotWait(TaskState state, FailureCause cause) {
+    return new Refusal(
+        ErrorCode.TASK_UNAVAILABLE, Failure.newBuilder().setState(state).setCause(cause));
+  }
+
   static Refusal uncountedTasks() {
     return new Refusal(ErrorCode.TASK_UNAVAILABLE, Failure.newBuilder());
   }

@@ -1,6 +1,7 @@
 package io.viewq.state.tasks;
 
 import io.viewq.group.Invariant;
+import io.viewq.protocol.Limits;
 import io.viewq.protocol.wire.Failure;
 import io.viewq.protocol.wire.FailureCause;
 import io.viewq.protocol.wire.Reply;
@@ -46,6 +47,17 @@ public final class RefusalTexts {
   private static String adviceOn(Failure failure) {
     if (failure.getCause() == FailureCause.QUARANTINED) {
       return "It cannot be claimed until 'viewq resume', since its zone was recovered or restored.";
+    } else if (failure.getCause() == FailureCause.CYCLE) {
+      return "It cannot wait for '%s', which waits for it, directly or through others. That would be a cycle."
+          .formatted(failure.getTask());
+    } else if (failure.getCause() == FailureCause.TOO_MANY_STEPS) {
+      return failure.hasTask()
+          ? "With over %d links both after it and before '%s', a cycle cannot be ruled out. Cancel it and enqueue it anew."
+              .formatted(Limits.LINKS_SEARCHED_FOR_CYCLE, failure.getTask())
+          : "It may name at most %d tasks in all, in `after` and `add_after`. Gather some under a task of their own."
+              .formatted(Limits.AWAITED_TASKS);
+    } else if (failure.getCause() == FailureCause.NOT_BLOCKED) {
+      return "Only a blocked task takes `add_after`. Cancel it and enqueue it anew, if it is not too late.";
     } else if (failure.getState() == TaskState.READY && failure.getLocksCount() > 0) {
       return "It cannot be claimed while its %s held or closed, and there is no claim to release."
           .formatted(

@@ -69,6 +69,7 @@ public record RepeatCheck(Tables tables, long nowMillis) {
     return !(queue.equals(stored.queue.text()) || queue.equals(stored.firstQueue))
         || !given.hasLocks(stored.allLocks())
         || !Objects.equals(stored.tag, given.tag())
+        || (given.hasAfter() && given.survivesCancelled() != stored.survivesCancelled)
         || hasOtherContents(stored, given)
         || leavesOutAwaited(stored, given.after())
         || waitsForMore(stored, given);
@@ -95,7 +96,10 @@ public record RepeatCheck(Tables tables, long nowMillis) {
     if (stored.prerequisites == null) {
       return false;
     }
-    return !new HashSet<>(after).containsAll(stored.prerequisites.ids());
+    // The producer that repeats its order need not know what an update has added since.
+    Set<String> named = new HashSet<>(after);
+    named.addAll(stored.waits == null ? List.of() : stored.waits.added());
+    return !named.containsAll(stored.prerequisites.ids());
   }
 
   private boolean waitsForMore(Task stored, LoggedTask given) {
@@ -104,7 +108,7 @@ public record RepeatCheck(Tables tables, long nowMillis) {
       return stored.state != TaskState.CANCELLED && hasPassedOver(stored, given.after());
     }
     return given.delayMillis() > waits.delayMillis()
-        || !new HashSet<>(waits.after()).containsAll(given.after());
+        || !new HashSet<>(waits.allIds()).containsAll(given.after());
   }
 
   /**

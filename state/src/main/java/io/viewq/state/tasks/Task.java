@@ -1,6 +1,7 @@
 package io.viewq.state.tasks;
 
 import com.google.protobuf.ByteString;
+import io.viewq.protocol.wire.OnCancelled;
 import io.viewq.protocol.wire.TaskInfo;
 import io.viewq.protocol.wire.TaskState;
 import io.viewq.rows.Key;
@@ -42,6 +43,9 @@ final class Task extends Slot implements EventSubject {
   /** Null unless it is blocked. */
   @Nullable Prerequisites prerequisites;
 
+  /** Whether it goes on when one of those is cancelled. This stays once it has finished. */
+  boolean survivesCancelled;
+
   /** Tells when the task entered its state. While it is held, see {@link Ledger#tokenOf}. */
   long ticket;
 
@@ -79,7 +83,7 @@ final class Task extends Slot implements EventSubject {
   /** The queue that it was enqueued into, if it is in another now. */
   @Nullable String firstQueue;
 
-  /** Null unless it has completed {@link EarlierSteps}. */
+  /** Null unless it has finished {@link EarlierSteps}. */
   @Nullable Rank stepsAlarm;
 
   // By the WallClock. Each is 0 unless it applies and release 0.3.0 or a later one has seen it.
@@ -279,6 +283,9 @@ final class Task extends Slot implements EventSubject {
     }
     if (prerequisites != null) {
       prerequisites.tasks().forEach(task -> info.addWaitingFor(task.id()));
+    }
+    if (survivesCancelled) {
+      info.setOnCancelled(OnCancelled.CONTINUE);
     }
     if (holder != null) {
       info.setHolder(holder.text());

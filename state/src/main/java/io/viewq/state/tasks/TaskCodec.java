@@ -45,7 +45,8 @@ final class TaskCodec implements RowCodec<Task> {
   private static final int HAS_FIRST_QUEUE = 1 << 22;
   private static final int HAS_STEPS_ALARM = 1 << 23;
   private static final int HAS_LOCKS = 1 << 24;
-  private static final int ALL_BITS = (1 << 25) - 1;
+  private static final int SURVIVES_CANCELLED = 1 << 25;
+  private static final int ALL_BITS = (1 << 26) - 1;
 
   /** A lock's name, its handle and the two keys in that, without their texts. */
   private static final int LOCK_BYTES = 192;
@@ -113,7 +114,8 @@ final class TaskCodec implements RowCodec<Task> {
             | (task.waits != null ? HAS_WAITS : 0)
             | (task.firstQueue != null ? HAS_FIRST_QUEUE : 0)
             | (task.stepsAlarm != null ? HAS_STEPS_ALARM : 0)
-            | (task.locks != null ? HAS_LOCKS : 0));
+            | (task.locks != null ? HAS_LOCKS : 0)
+            | (task.survivesCancelled ? SURVIVES_CANCELLED : 0));
     if (task.inlinePayload != null) {
       out.bytes(task.inlinePayload);
     }
@@ -180,6 +182,7 @@ final class TaskCodec implements RowCodec<Task> {
     task.uncountedAttempts = (bits & HAS_UNCOUNTED_ATTEMPTS) == 0 ? 0 : in.unsignedInt();
     task.resumed = (bits & HAS_RESUMED) == 0 ? 0 : in.unsignedInt();
     task.isCrashLooping = (bits & IS_CRASH_LOOPING) != 0;
+    task.survivesCancelled = (bits & SURVIVES_CANCELLED) != 0;
     task.dependants = (bits & HAS_DEPENDANTS) == 0 ? 0 : in.unsigned();
     task.prerequisites = (bits & HAS_PREREQUISITES) == 0 ? null : Prerequisites.read(in);
     task.digest = (bits & HAS_DIGEST) == 0 ? RepeatCheck.NO_DIGEST : in.fixedInt();

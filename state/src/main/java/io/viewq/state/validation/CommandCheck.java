@@ -17,6 +17,7 @@ import io.viewq.protocol.wire.Expected;
 import io.viewq.protocol.wire.Extend;
 import io.viewq.protocol.wire.Label;
 import io.viewq.protocol.wire.NewTask;
+import io.viewq.protocol.wire.OnCancelled;
 import io.viewq.protocol.wire.OnOverdue;
 import io.viewq.protocol.wire.Release;
 import io.viewq.protocol.wire.Requeue;
@@ -175,6 +176,7 @@ final class CommandCheck {
     String replyTo = optionalName("reply_to", task, NewTask.REPLY_TO_FIELD_NUMBER);
     int awaited = task.entryCount();
     boolean hasTag = task.has(NewTask.TAG_FIELD_NUMBER);
+    boolean survivesCancelled = survivesCancelled(task);
 
     draft.copyOptional(task, NewTask.ID_FIELD_NUMBER);
     draft.copy(task, NewTask.PAYLOAD_FIELD_NUMBER);
@@ -188,6 +190,7 @@ final class CommandCheck {
         Gap.TASK_BITS,
         (hasTag ? Instructions.HAS_TAG : 0)
             | (awaited > 0 ? Instructions.HAS_AFTER : 0)
+            | (survivesCancelled ? Instructions.SURVIVES_CANCELLED : 0)
             | (locks.isEmpty() ? 0 : Instructions.HAS_LOCKS));
     draft.copyOptional(task, NewTask.REPLY_TO_FIELD_NUMBER);
     if (hasTag) {
@@ -214,6 +217,18 @@ final class CommandCheck {
     }
     draft.leave(Gap.TASK_DIGEST, RepeatCheck.digestOf(meaning, replyTo));
     return new UnusedIdsHint.Names(id, locks.size() == 1 ? locks.getFirst() : lock);
+  }
+
+  private boolean survivesCancelled(WireMessage task) throws InvalidRequestException {
+    int onCancelled = task.int32(NewTask.ON_CANCELLED_FIELD_NUMBER);
+    if (onCancelled == OnCancelled.CANCEL_VALUE) {
+      return false;
+    } else if (onCancelled != OnCancelled.CONTINUE_VALUE) {
+      throw invalid("`on_cancelled` must be \"cancel\" or \"continue\".");
+    }
+    fingerprint.add(NewTask.ON_CANCELLED_FIELD_NUMBER);
+    checked.level3Field = "on_cancelled";
+    return task.entryCount() > 0;
   }
 
   private List<String> locksOf(WireMessage task) throws InvalidRequestException {
@@ -454,13 +469,32 @@ final class CommandCheck {
   private void update(WireMessage update) throws InvalidRequestException {
     update.requireAllKnown();
     checked.namedTask = target(update, Update.TASK_FIELD_NUMBER, Update.WHERE_FIELD_NUMBER);
-    if (checked.hasWhere
+    if (update.entryCount() > 0) {
+      addedSteps(update);
+    } else if (checked.hasWhere
         && !update.has(Update.PRIORITY_FIELD_NUMBER)
         && !update.has(Update.QUEUE_FIELD_NUMBER)) {
       throw invalid("The update would change nothing. Give a `priority`, a `queue` or both.");
     }
     optionalPriority(update, Update.PRIORITY_FIELD_NUMBER);
     optionalName("queue", update, Update.QUEUE_FIELD_NUMBER);
+  }
+
+  private void addedSteps(WireMessage update) throws InvalidRequestException {
+    if (checked.hasWhere) {
+      throw invalid("`add_after` goes with one `task`, and not with `where`.");
+    }
+    int count = Fields.count("add_after", update.entryCount(), Limits.AWAITED_TASKS);
+    fingerprint.add(Update.ADD_AFTER_FIELD_NUMBER).add(count);
+    for (int i = 0; i < count; i++) {
+      String id = Fields.taskReference("add_after", update.textEntry(i));
+      if (id.equals(checked.namedTask)) {
+        throw invalid("`add_after` has the `task` itself, which would be a cycle. Leave it out.");
+      }
+      fingerprint.add(id);
+    }
+    checked.listedNames += count;
+    checked.level3Field = "add_after";
   }
 
   private void configure(WireMessage configure) throws InvalidRequestException {

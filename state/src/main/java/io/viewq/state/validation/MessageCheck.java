@@ -142,7 +142,13 @@ final class MessageCheck {
 
   private static void checkListing(ListTasks listing) throws InvalidRequestException {
     Fields.allKnown(listing);
-    Fields.name("queue", listing.getQueue());
+    if (!listing.hasTag()) {
+      Fields.name("queue", listing.getQueue());
+    } else if (listing.getQueue().isEmpty()) {
+      Fields.name("tag", listing.getTag());
+    } else {
+      throw invalid("Give either `queue` or `tag`, not both.");
+    }
     switch (listing.getState()) {
       case READY, DELAYED, BLOCKED, CLAIMED, OVERDUE, DEAD -> {}
       case COMPLETED, CANCELLED, TASK_STATE_UNSPECIFIED, UNRECOGNIZED ->

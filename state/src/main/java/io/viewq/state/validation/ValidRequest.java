@@ -246,9 +246,9 @@ public final class ValidRequest {
     return write.longestText;
   }
 
-  /** Returns the name of a field of a write that level 2 lacks, or else the empty string. */
+  /** Names something in it that level 2 lacks, or else returns the empty string. */
   public String level3Field() {
-    return write.level3Field;
+    return !isWrite() && request().getListTasks().hasTag() ? "tags/{tag}/tasks" : write.level3Field;
   }
 
   public boolean hasWhere() {

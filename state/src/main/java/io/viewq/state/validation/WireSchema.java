@@ -85,7 +85,10 @@ record WireSchema(String name, long varints, long delimited, long fixed, int rep
               Label.NAME_FIELD_NUMBER, Label.FILE_FIELD_NUMBER, Label.QUEUES_HASH_FIELD_NUMBER);
   static final WireSchema NEW_TASK =
       of("NewTask")
-          .withVarints(NewTask.PRIORITY_FIELD_NUMBER, NewTask.DELAY_MS_FIELD_NUMBER)
+          .withVarints(
+              NewTask.PRIORITY_FIELD_NUMBER,
+              NewTask.DELAY_MS_FIELD_NUMBER,
+              NewTask.ON_CANCELLED_FIELD_NUMBER)
           .withDelimited(
               setOf(
                   NewTask.ID_FIELD_NUMBER,
@@ -157,8 +160,8 @@ record WireSchema(String name, long varints, long delimited, long fixed, int rep
       of("Update")
           .withVarints(Update.PRIORITY_FIELD_NUMBER)
           .withDelimited(
-              setOf(
-                  Update.TASK_FIELD_NUMBER, Update.QUEUE_FIELD_NUMBER, Update.WHERE_FIELD_NUMBER));
+              setOf(Update.TASK_FIELD_NUMBER, Update.QUEUE_FIELD_NUMBER, Update.WHERE_FIELD_NUMBER))
+          .withRepeated(Update.ADD_AFTER_FIELD_NUMBER);
   static final WireSchema CONFIGURE =
       of("Configure")
           .withVarints(

@@ -39,6 +39,8 @@ final class RandomFrames {
           "Bearer.issued_second",
           "Request.resume",
           "NewTask.locks",
+          "NewTask.on_cancelled",
+          "Update.add_after",
           "Configure.lock",
           "Configure.capacity");
 

@@ -54,7 +54,7 @@ final class AnswerChecks {
   private boolean hadRecall;
   private final Set<String> freedLocks = new HashSet<>();
 
-  /** Those of recalled tasks' dependants may come after the claim that met them. */
+  /** Recalled tasks' dependants may reply, or go on, after the claim that met them. */
   private final Set<String> replies = new HashSet<>();
 
   AnswerChecks(TestBoard board) {
@@ -93,7 +93,11 @@ final class AnswerChecks {
     }
     if (kind == Event.Kind.COMPLETED) {
       freedLocks.addAll(LockFields.of(event));
-    } else if (kind == Event.Kind.ENQUEUED) {
+    } else if (kind == Event.Kind.ENQUEUED
+        || (kind == Event.Kind.UNBLOCKED
+            && hadRecall
+            && tasks.containsKey(id)
+            && tasks.get(id).survivesCancelled)) {
       replies.add(id);
     }
   }

@@ -22,7 +22,7 @@ import java.util.function.Predicate;
  * may take thousands of entries to reach an answer, or never do so in a test.
  */
 final class BoardAudit {
-  private static final List<TaskState> UNFINISHED =
+  static final List<TaskState> UNFINISHED =
       List.of(
           TaskState.READY,
           TaskState.DELAYED,
@@ -72,6 +72,7 @@ final class BoardAudit {
     expect(notices.isEmpty(), "a notice is of no lane", notices);
     groupedBy(task -> Name.textOf(task.tag)).forEach(this::checkTag);
     checkStepsAlarms();
+    checkNoCycle();
     for (Task task : tasks.values()) {
       checkLinks(task);
       if (task.hasSeveralLocks() && offered.contains(task.key)) {
@@ -226,6 +227,20 @@ final class BoardAudit {
     }
     alarms.removeIf(it -> !Keys.isOfTask(it.target()) && tables.jobs().hasCascadeIn(zone.text()));
     expect(alarms.isEmpty(), "alarms are of no task", alarms);
+  }
+
+  /** Takes away the tasks that wait for none of the rest, until none is left. */
+  private void checkNoCycle() {
+    Map<String, Task> left = new HashMap<>(tasks);
+    left.values().removeIf(it -> stateOf(tables, it) != TaskState.BLOCKED);
+    Predicate<Prerequisites.Awaited> isLeft =
+        link -> left.containsKey(link.id()) && left.get(link.id()).dependants == link.dependants();
+    while (!left.isEmpty()) {
+      expect(
+          left.values().removeIf(it -> it.prerequisites.tasks().stream().noneMatch(isLeft)),
+          "tasks wait for each other",
+          left.keySet());
+    }
   }
 
   private void checkLinks(Task task) {

@@ -28,6 +28,20 @@ class EveryVerbTest {
     tally.assertSuccessOf(VerbTally.OF_SHARED_LOCKS);
   }
 
+  @Test
+  void andOnceOrdersChange() {
+    VerbTally tally =
+        runSeeds(
+            50,
+            run -> {
+              run.takeSteps(STEPS / 10);
+              run.changeOrders();
+              run.takeSteps(STEPS);
+              run.checkTagListings();
+            });
+    tally.assertSuccessOf(VerbTally.OF_CHANGING_ORDERS);
+  }
+
   private static VerbTally runSeeds(long usualSeeds, Consumer<MixedRun> steps) {
     VerbTally tally = new VerbTally();
     long first = Long.getLong("viewq.firstSeed", 0);

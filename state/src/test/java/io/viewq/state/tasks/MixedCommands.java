@@ -18,6 +18,7 @@ import io.viewq.protocol.wire.Event;
 import io.viewq.protocol.wire.Expected;
 import io.viewq.protocol.wire.Extend;
 import io.viewq.protocol.wire.NewTask;
+import io.viewq.protocol.wire.OnCancelled;
 import io.viewq.protocol.wire.OnOverdue;
 import io.viewq.protocol.wire.Release;
 import io.viewq.protocol.wire.Reply;
@@ -71,6 +72,9 @@ public final class MixedCommands {
   /** How many of the tasks with a lock get a list of them. */
   private int percentListed;
 
+  private int percentContinuing;
+  private int percentAwaitingMore;
+
   /** The padding ends the name of each task, queue, lock and tag. */
   public MixedCommands(Dice dice, EntryLimits limits, String padding) {
     this.dice = dice;
@@ -111,6 +115,13 @@ public final class MixedCommands {
   public void shareLocks() {
     percentListed = dice.oneOf(10, 50, 100);
     verbs.addAll(Collections.nCopies(dice.oneOf(0, 1, 2), this::capacity));
+  }
+
+  /** From now on it also draws {@code on_cancelled} and {@code add_after}. Those need level 3. */
+  public void changeOrders() {
+    percentContinuing = dice.oneOf(20, 60, 100);
+    percentAwaitingMore = dice.oneOf(20, 50);
+    verbs.addAll(Collections.nCopies(dice.oneOf(1, 4), this::addAfter));
   }
 
   public static Write writeOf(MessageLite.Builder command) {
@@ -209,7 +220,10 @@ public final class MixedCommands {
     }
     dice.sometimes(75, () -> task.setTag(tag()));
     dice.sometimes(5, () -> task.setReplyTo(queue()));
-    while (dice.chance(percentAwaiting)) {
+    if (percentContinuing > 0 && dice.chance(percentContinuing)) {
+      task.setOnCancelled(OnCancelled.CONTINUE);
+    }
+    while (dice.chance(Math.max(percentAwaiting, percentAwaitingMore))) {
       task.addAfter(!given.isEmpty() && dice.chance(50) ? recent(given) : knownId());
     }
     if (dice.chance(60)) {
@@ -290,6 +304,15 @@ public final class MixedCommands {
 
   private Update.Builder update() {
     return change().setTask(recent(ids));
+  }
+
+  private Update.Builder addAfter() {
+    Update.Builder update = (dice.chance(20) ? change() : Update.newBuilder()).setTask(recent(ids));
+    Stream.generate(() -> dice.chance(70) ? recent(ids) : knownId())
+        .limit(dice.oneOf(1, 1, 3))
+        .filter(id -> !id.equals(update.getTask()))
+        .forEach(update::addAddAfter);
+    return update;
   }
 
   private Update.Builder change() {

@@ -5,8 +5,11 @@ import static io.viewq.state.tasks.BoardAudit.expect;
 import com.google.protobuf.MessageLite;
 import io.viewq.protocol.ZonePrefix;
 import io.viewq.protocol.wire.EventPage;
+import io.viewq.protocol.wire.ListTasks;
 import io.viewq.protocol.wire.ReadEvents;
 import io.viewq.protocol.wire.Reply;
+import io.viewq.protocol.wire.TaskInfo;
+import io.viewq.protocol.wire.TaskState;
 import io.viewq.protocol.wire.WorkerInfo;
 import java.util.ArrayDeque;
 import java.util.HashMap;
@@ -14,6 +17,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
+import java.util.Set;
+import java.util.TreeSet;
 
 /**
  * One seed's {@link MixedCommands} on two replicas. The calm one caches everything. The harried one
@@ -74,6 +79,12 @@ final class MixedRun {
     commands.shareLocks();
   }
 
+  /** Likewise, for {@code on_cancelled} and {@code add_after}. */
+  void changeOrders() {
+    calm.version = harried.version = LogVersion.CURRENT;
+    commands.changeOrders();
+  }
+
   /** Leaves jobs and timers running. */
   void takeSteps(int steps) {
     for (int step = 0; step < steps; step++) {
@@ -83,6 +94,39 @@ final class MixedRun {
       calm.worker = harried.worker = dice.oneOf(WORKERS);
       dice.sometimes(80, this::beginEntry);
       takeStep();
+    }
+  }
+
+  /** Holds each page of each tag's listings to the tasks, on both replicas. */
+  void checkTagListings() {
+    Map<List<Object>, Set<String>> expected = new HashMap<>();
+    Set<String> tags = new TreeSet<>();
+    BoardAudit.check(calm)
+        .forEach(
+            (id, task) -> {
+              if (task.tag != null) {
+                tags.add(task.tag.text());
+                expected
+                    .computeIfAbsent(
+                        List.of(task.tag.text(), BoardAudit.stateOf(calm.board.tables(), task)),
+                        _ -> new TreeSet<>())
+                    .add(id);
+              }
+            });
+    for (String tag : tags) {
+      for (TaskState state : BoardAudit.UNFINISHED) {
+        ListTasks.Builder listing = ListTasks.newBuilder().setTag(tag).setState(state);
+        List<TaskInfo> listed = calm.list(listing.clone().setLimit(dice.oneOf(1, 3, 100)));
+        expect(listed.equals(harried.list(listing)), "listings differ", tag);
+        expect(
+            listed.stream()
+                .map(TaskInfo::getId)
+                .sorted()
+                .toList()
+                .equals(List.copyOf(expected.getOrDefault(List.of(tag, state), Set.of()))),
+            "wrong tasks are listed as " + state.name(),
+            tag);
+      }
     }
   }
 

@@ -74,6 +74,7 @@ class ModelTest {
   @AfterAll
   static void everyVerbHasSucceeded() {
     TALLY.assertSuccessOf(VerbTally.OF_ONE_TASK);
+    TALLY.assertSuccessOf(VerbTally.OF_CHANGING_ORDERS);
   }
 
   @ParameterizedTest
@@ -194,6 +195,7 @@ class ModelTest {
     TALLY.note(command, reply);
     Claims granted = reply.hasCompleted() ? reply.getCompleted().getNext() : reply.getClaims();
     reference.granted = TestBoard.ids(granted.getTasksList());
+    reference.blamed = reply.getFailure().getTask();
     Reply expected = reference.apply(calm.worker, command.build());
     reference.pass(0, this::isRemembered);
     Reply.Builder actual = reply.toBuilder();

@@ -11,6 +11,7 @@ import io.viewq.protocol.wire.Enqueue;
 import io.viewq.protocol.wire.Expected;
 import io.viewq.protocol.wire.Extend;
 import io.viewq.protocol.wire.NewTask;
+import io.viewq.protocol.wire.OnCancelled;
 import io.viewq.protocol.wire.OnOverdue;
 import io.viewq.protocol.wire.Release;
 import io.viewq.protocol.wire.Requeue;
@@ -113,7 +114,7 @@ final class RandomCommands {
                           seen -> seen.setState(TaskState.OVERDUE))));
       case 14 ->
           maybe(
-              Update.newBuilder().setTask(anyId()),
+              hasSteps && chance(70) ? addAfter() : Update.newBuilder().setTask(anyId()),
               it -> it.setPriority(priority()),
               it -> it.setQueue(queue()));
       default -> sharesLocks && chance(50) ? capacity() : configure();
@@ -149,6 +150,9 @@ final class RandomCommands {
       if (chance(15)) {
         task.setReplyTo(queue());
       }
+      if (hasSteps && chance(40)) {
+        task.setOnCancelled(OnCancelled.CONTINUE);
+      }
       while (hasSteps && chance(35)) {
         String previous =
             enqueue.getTasksCount() == 0 ? "" : enqueue.getTasksList().getLast().getId();
@@ -183,10 +187,29 @@ final class RandomCommands {
       case 3 -> task.setReplyTo(queue());
       case 4 -> task.setDelayMs(millis());
       case 5 -> task.clearAfter();
+      case 7 ->
+          task.setOnCancelled(hasSteps && chance(50) ? OnCancelled.CONTINUE : OnCancelled.CANCEL);
       case 6 -> task.addAllAfter(hasSteps ? List.of(anyId()) : List.of());
       default -> task.setPriority(priority());
     }
     enqueue.addTasks(task);
+  }
+
+  private Update.Builder addAfter() {
+    Item item = pick(it -> it.is(TaskState.BLOCKED));
+    Update.Builder update = Update.newBuilder().setTask(item.info.getId());
+    do {
+      String id =
+          pick(chance(30)
+                  ? item.dependants::contains
+                  : chance(60) ? it -> !it.isFinished() : _ -> true)
+              .info
+              .getId();
+      if (!id.equals(update.getTask())) {
+        update.addAddAfter(id);
+      }
+    } while (chance(35));
+    return update;
   }
 
   private Requeue.Builder requeue() {

@@ -33,7 +33,9 @@ import io.viewq.protocol.wire.Event.Kind;
 import io.viewq.protocol.wire.Expected;
 import io.viewq.protocol.wire.Extend;
 import io.viewq.protocol.wire.Failure;
+import io.viewq.protocol.wire.FailureCause;
 import io.viewq.protocol.wire.NewTask;
+import io.viewq.protocol.wire.OnCancelled;
 import io.viewq.protocol.wire.OnOverdue;
 import io.viewq.protocol.wire.QueueInfo;
 import io.viewq.protocol.wire.QueueSettings;
@@ -83,6 +85,10 @@ final class ReferenceZone {
     long readyMillis;
     int uncounted;
     long delayMillis;
+
+    /** The ids that updates have added to its {@code after}. */
+    final Set<String> added = new HashSet<>();
+
     final List<Item> dependants = new ArrayList<>();
     final List<Event> history = new ArrayList<>();
 
@@ -108,6 +114,9 @@ final class ReferenceZone {
    * open.
    */
   List<String> granted = List.of();
+
+  /** Likewise, the id that the board has named in a refusal. */
+  String blamed = "";
 
   /** Whether entries have so little room that a claim of shared locks may end short. */
   boolean mayEndShort;
@@ -144,7 +153,7 @@ final class ReferenceZone {
 
   /**
    * The API leaves open how much longer than it must a task is remembered, once any task has had a
-   * completed step. So this asks the board, and fails if that has forgotten one too soon.
+   * finished step. So this asks the board, and fails if that has forgotten one too soon.
    */
   void pass(long millis, Predicate<String> isRemembered) {
     nowMillis += millis;
@@ -172,7 +181,10 @@ final class ReferenceZone {
     List<Item> left = new ArrayList<>(all().filter(item -> !item.isFinished()).toList());
     while (!left.isEmpty()) {
       for (Item step : left.removeLast().steps) {
-        if (step.is(COMPLETED) && step.equals(items.get(step.info.getId())) && found.add(step)) {
+        if (step.isFinished()
+            && step.equals(items.get(step.info.getId()))
+            && found.add(step)
+            && step.is(COMPLETED)) {
           left.add(step);
         }
       }
@@ -423,13 +435,66 @@ final class ReferenceZone {
   }
 
   private Changed.Builder update(Update update) {
+    if (update.getAddAfterCount() > 0) {
+      checkAddedSteps(
+          available(update.getTask(), it -> !it.isFinished()), update.getAddAfterList());
+    }
     Item item = available(update.getTask(), it -> it.is(READY) || it.is(DELAYED) || it.is(BLOCKED));
     usedMillis.put(item.info.getQueue(), nowMillis);
     setIf(update.hasPriority(), item.info::setPriority, update.getPriority());
     setIf(update.hasQueue(), item.info::setQueue, update.getQueue());
     queue(item.info.getQueue());
     record(item, Kind.UPDATED);
+    if (update.getAddAfterCount() > 0) {
+      List<Item> steps = update.getAddAfterList().stream().distinct().map(items::get).toList();
+      item.steps = Stream.concat(item.steps.stream(), steps.stream()).toList();
+      item.added.addAll(update.getAddAfterList());
+      item.given.getTasks(0).getAfterList().forEach(item.added::remove);
+      block(
+          item,
+          awaitedAmong(steps, item.info.getOnCancelled()).stream()
+              .filter(it -> !it.dependants.contains(item) || it.isFinished())
+              .toList(),
+          item.delayMillis);
+    }
     return changed(item);
+  }
+
+  private void checkAddedSteps(Item item, List<String> ids) {
+    Refused refused = new Refused(ErrorCode.TASK_UNAVAILABLE);
+    refused.failure.setState(item.info.getState()).setCause(FailureCause.NOT_BLOCKED);
+    if (!item.is(BLOCKED)) {
+      throw refused;
+    }
+    for (String id : ids) {
+      if (!items.containsKey(id)) {
+        Refused unknown = new Refused(ErrorCode.TASK_NOT_FOUND);
+        unknown.failure.setTask(id);
+        throw unknown;
+      }
+    }
+    List<Item> steps =
+        awaitedAmong(ids.stream().map(items::get).toList(), item.info.getOnCancelled());
+    List<String> closing = ids.stream().filter(id -> waitsFor(items.get(id), item)).toList();
+    if (!closing.isEmpty() && steps.stream().noneMatch(it -> it.is(CANCELLED))) {
+      refused
+          .failure
+          .setCause(FailureCause.CYCLE)
+          .setTask(closing.contains(blamed) ? blamed : closing.getFirst());
+      throw refused;
+    }
+  }
+
+  private boolean waitsFor(Item item, Item other) {
+    return item.equals(other)
+        || item.info.getWaitingForList().stream().anyMatch(id -> waitsFor(items.get(id), other));
+  }
+
+  /** Returns those that block or cancel a task. */
+  private static List<Item> awaitedAmong(List<Item> steps, OnCancelled onCancelled) {
+    return steps.stream()
+        .filter(it -> onCancelled == OnCancelled.CONTINUE ? !it.isFinished() : !it.is(COMPLETED))
+        .toList();
   }
 
   private static Changed.Builder changed(Item item) {
@@ -455,7 +520,7 @@ final class ReferenceZone {
       } else {
         enqueued.addTasks(EnqueuedTask.newBuilder().setId(id).setCreated(true));
         List<Item> steps = task.getAfterList().stream().distinct().map(items::get).toList();
-        List<Item> awaited = steps.stream().filter(it -> !it.is(COMPLETED)).toList();
+        List<Item> awaited = awaitedAmong(steps, task.getOnCancelled());
         hasHadSteps |= !steps.isEmpty();
         Item item = add(id, enqueue.getQueue(), task.getPayload(), task.getDelayMs());
         item.info.setPriority(task.getPriority()).addAllLocks(task.getLocksList());
@@ -463,6 +528,7 @@ final class ReferenceZone {
         item.replyTo = task.getReplyTo();
         item.given = Enqueue.newBuilder().setQueue(enqueue.getQueue()).addTasks(task).build();
         item.steps = steps;
+        setIf(!steps.isEmpty(), item.info::setOnCancelled, task.getOnCancelled());
         record(item, Kind.ENQUEUED);
         if (!awaited.isEmpty()) {
           block(item, awaited, task.getDelayMs());
@@ -481,6 +547,7 @@ final class ReferenceZone {
                 .clearPriority()
                 .clearDelayMs()
                 .clearAfter()
+                .clearOnCancelled()
                 .clearLock()
                 .clearLocks()
                 .addAllLocks(new TreeSet<>(LockFields.of(task)))
@@ -488,8 +555,11 @@ final class ReferenceZone {
     return List.of(earlier.given.getQueue(), earlier.info.getQueue()).contains(queue)
         && work.apply(first).equals(work.apply(repeat))
         && repeat.getDelayMs() <= first.getDelayMs()
-        && first.getAfterList().containsAll(repeat.getAfterList())
-        && repeat.getAfterList().containsAll(earlier.info.getWaitingForList());
+        && (repeat.getAfterCount() == 0 || repeat.getOnCancelled() == earlier.info.getOnCancelled())
+        && repeat.getAfterList().stream()
+            .allMatch(id -> first.getAfterList().contains(id) || earlier.added.contains(id))
+        && earlier.info.getWaitingForList().stream()
+            .allMatch(id -> repeat.getAfterList().contains(id) || earlier.added.contains(id));
   }
 
   private void requireAwaitedIds(Enqueue enqueue) {
@@ -505,7 +575,10 @@ final class ReferenceZone {
             throw refused;
           }
         }
-        isCancelled.put(task.getId(), task.getAfterList().stream().anyMatch(isCancelled::get));
+        isCancelled.put(
+            task.getId(),
+            task.getOnCancelled() == OnCancelled.CANCEL
+                && task.getAfterList().stream().anyMatch(isCancelled::get));
       }
     }
   }
@@ -536,11 +609,15 @@ final class ReferenceZone {
   private void passOutcomesOn() {
     while (!ended.isEmpty()) {
       Item cause = ended.removeFirst();
-      for (Item item : cause.dependants.stream().filter(it -> it.is(BLOCKED)).toList()) {
+      for (Item item :
+          cause.dependants.stream()
+              .filter(it -> it.is(BLOCKED))
+              .sorted(Comparator.comparingLong(it -> it.ticket))
+              .toList()) {
         List<String> left = new ArrayList<>(item.info.getWaitingForList());
         left.remove(cause.info.getId());
         item.info.clearWaitingFor().addAllWaitingFor(left);
-        if (cause.is(CANCELLED)) {
+        if (cause.is(CANCELLED) && item.info.getOnCancelled() == OnCancelled.CANCEL) {
           cancelAfter(cause, item);
         } else if (left.isEmpty()) {
           record(item, Kind.UNBLOCKED);

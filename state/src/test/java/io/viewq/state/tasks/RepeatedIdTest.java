@@ -16,6 +16,7 @@ import io.viewq.protocol.wire.ClaimedTask;
 import io.viewq.protocol.wire.Enqueue;
 import io.viewq.protocol.wire.EnqueuedTask;
 import io.viewq.protocol.wire.NewTask;
+import io.viewq.protocol.wire.OnCancelled;
 import io.viewq.protocol.wire.Release;
 import io.viewq.protocol.wire.Update;
 import io.viewq.protocol.wire.Where;
@@ -36,13 +37,22 @@ class RepeatedIdTest {
   /** Each makes other work of the {@link #wholeTask}. */
   private static final Map<String, UnaryOperator<NewTask.Builder>> CHANGES =
       Map.of(
-          "payload", task -> task.setPayload(json("2")),
-          "lock", NewTask.Builder::clearLock,
-          "locks", task -> task.addLocks(task.getLock()).addLocks("aisle").clearLock(),
-          "tag", task -> task.setTag("other"),
-          "reply_to", NewTask.Builder::clearReplyTo,
-          "after", task -> task.addAfter("b"),
-          "delay_ms", task -> task.setDelayMs(11));
+          "payload",
+          task -> task.setPayload(json("2")),
+          "lock",
+          NewTask.Builder::clearLock,
+          "locks",
+          task -> task.addLocks(task.getLock()).addLocks("aisle").clearLock(),
+          "tag",
+          task -> task.setTag("other"),
+          "reply_to",
+          NewTask.Builder::clearReplyTo,
+          "after",
+          task -> task.addAfter("b"),
+          "on_cancelled",
+          task -> task.setOnCancelled(OnCancelled.CONTINUE),
+          "delay_ms",
+          task -> task.setDelayMs(11));
 
   private final TestBoard board = new TestBoard(60_000, 1 << 20);
 

@@ -285,8 +285,11 @@ final class TestBoard {
 
   /** Follows the cursors to the end. */
   List<TaskInfo> list(String queue, TaskState state, int pageTasks) {
+    return list(listing(queue, state).setLimit(pageTasks));
+  }
+
+  List<TaskInfo> list(ListTasks.Builder request) {
     List<TaskInfo> tasks = new ArrayList<>();
-    ListTasks.Builder request = listing(queue, state).setLimit(pageTasks);
     while (true) {
       TaskPage page = read(request).getTasks();
       tasks.addAll(page.getTasksList());

@@ -8,6 +8,7 @@ import io.viewq.protocol.wire.Claim;
 import io.viewq.protocol.wire.Claims;
 import io.viewq.protocol.wire.Complete;
 import io.viewq.protocol.wire.Configure;
+import io.viewq.protocol.wire.FailureCause;
 import io.viewq.protocol.wire.Release;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Update;
@@ -44,10 +45,14 @@ public final class VerbTally {
   public static final List<String> OF_SHARED_LOCKS =
       List.of("Configure lock", "Claim of several locks", "Complete next of several locks");
 
+  public static final List<String> OF_CHANGING_ORDERS =
+      List.of("Update add_after", "Refusal of a cycle");
+
   private final Set<String> successful = ConcurrentHashMap.newKeySet();
 
   /** A claim or a bulk operation succeeds only if it finds a task. */
   public void note(MessageLite.Builder command, Reply reply) {
+    note("Refusal of a cycle", reply.getFailure().getCause() == FailureCause.CYCLE ? 1 : 0);
     if (reply.hasFailure() || reply.equals(TestBoard.RUNNING)) {
       return;
     }
@@ -61,6 +66,7 @@ public final class VerbTally {
       case Cancel.Builder it when it.hasWhere() ->
           note("Cancel where", reply.getRecalled().getCancelled());
       case Update.Builder it when it.hasWhere() -> note("Update where", reply.getUpdated());
+      case Update.Builder it when it.getAddAfterCount() > 0 -> note("Update add_after", 1);
       case Release.Builder it when it.hasWhere() ->
           note("Release where " + it.getState().name(), reply.getReleased());
       default -> note(command.getDefaultInstanceForType().getClass().getSimpleName(), 1);

@@ -112,13 +112,8 @@ final class Board {
 
   void add(String id, String queue, NewTask given) {
     Task task = new Task(id, queue(queue), given);
-    for (String each : new LinkedHashSet<>(given.getAfterList())) {
-      Task awaited = shown(each, ByteString.EMPTY);
-      if (awaited.state != TaskState.COMPLETED) {
-        task.awaited.add(awaited);
-        awaited.dependants.add(task);
-      }
-    }
+    task.enqueuedTick = ++tick;
+    link(task, given.getAfterList());
     tasks.put(id, task);
     if (task.tag != null) {
       tagged(task.tag).add(task);
@@ -126,10 +121,30 @@ final class Board {
     events.add(Kind.ENQUEUED, task);
     if (task.awaited.isEmpty()) {
       beginWaiting(task);
-    } else if (task.awaited.stream().anyMatch(it -> it.state == TaskState.CANCELLED)) {
+    } else if (task.awaited.stream().anyMatch(task::isCancelledBy)) {
       cancelBlocked(task);
     } else {
       move(task, TaskState.BLOCKED, 0);
+    }
+  }
+
+  /** Has a blocked task wait for those too. */
+  void addSteps(Task task, List<String> ids) {
+    ids.stream().filter(id -> !task.after.contains(id)).forEach(task.added::add);
+    link(task, ids);
+    if (task.awaited.stream().anyMatch(task::isCancelledBy)) {
+      cancelBlocked(task);
+    }
+  }
+
+  private void link(Task task, List<String> ids) {
+    for (String id : ids) {
+      Task step = shown(id, ByteString.EMPTY);
+      if ((!Task.isFinished(step.state) || task.isCancelledBy(step))
+          && !task.awaited.contains(step)) {
+        task.awaited.add(step);
+        step.dependants.add(task);
+      }
     }
   }
 
@@ -139,11 +154,12 @@ final class Board {
   void passOutcomesOn() {
     while (!ended.isEmpty()) {
       Task cause = ended.remove();
+      cause.dependants.sort(Comparator.comparingLong(task -> task.enqueuedTick));
       for (Task task : cause.dependants) {
         if (!task.awaited.remove(cause)) {
           continue;
         }
-        if (cause.state == TaskState.CANCELLED) {
+        if (task.isCancelledBy(cause)) {
           cancelBlocked(task);
         } else if (task.awaited.isEmpty()) {
           events.add(Kind.UNBLOCKED, task);

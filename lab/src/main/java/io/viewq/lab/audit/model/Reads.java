@@ -49,7 +49,13 @@ final class Reads {
       case GET_QUEUE -> counts(board.queue(request.getGetQueue().getQueue()), reply.getQueue());
       case GET_TAG -> new Waves(board).checkCounts(request.getGetTag().getTag(), reply.getTag());
       case LIST_QUEUES -> queues(reply.getQueues().getQueuesList());
-      case LIST_TASKS -> page(request.getListTasks(), reply.getTasks());
+      case LIST_TASKS -> {
+        if (request.getListTasks().hasTag()) {
+          pageOfWave(request.getListTasks(), reply.getTasks());
+        } else {
+          page(request.getListTasks(), reply.getTasks());
+        }
+      }
       case GET_WORKER -> held(request.getGetWorker().getWorker(), reply.getWorker().getHeldList());
       default -> held(request.getOpenSession().getWorker(), reply.getSessionOpened().getHeldList());
     }
@@ -99,6 +105,20 @@ final class Reads {
       if (belongs && !listed.contains(task)) {
         requireLeft(task, state -> state == list.getState());
       }
+    }
+  }
+
+  /** The fleet reads only first pages. */
+  private void pageOfWave(ListTasks list, TaskPage page) {
+    Set<Task> unlisted = new LinkedHashSet<>(board.tagged(list.getTag()));
+    for (TaskInfo shown : page.getTasksList()) {
+      Task task = task(shown.getId(), shown);
+      if (task.state != list.getState() || !unlisted.remove(task)) {
+        throw new Objection(Rule.RESULT, task + " is listed twice, or in the wrong list");
+      }
+    }
+    if (!page.hasNext()) {
+      unlisted.forEach(task -> requireLeft(task, state -> state == list.getState()));
     }
   }
 

@@ -11,12 +11,15 @@ import static io.viewq.protocol.wire.TaskState.READY;
 import com.google.protobuf.ByteString;
 import io.viewq.protocol.wire.ClaimedTask;
 import io.viewq.protocol.wire.NewTask;
+import io.viewq.protocol.wire.OnCancelled;
 import io.viewq.protocol.wire.Requeue;
 import io.viewq.protocol.wire.TaskInfo;
 import io.viewq.protocol.wire.TaskState;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** A task as last known. If it has a timer that is due, it may have moved on unseen. */
@@ -41,8 +44,14 @@ final class Task {
   final long delayMillis;
   final String firstQueue;
   final List<String> after;
+  final OnCancelled onCancelled;
+
+  /** The ids that updates have added to its {@code after}. */
+  final Set<String> added = new HashSet<>();
+
   final List<Task> awaited = new ArrayList<>();
   final List<Task> dependants = new ArrayList<>();
+  long enqueuedTick;
   String id;
   ByteString payload;
   Queue queue;
@@ -68,6 +77,7 @@ final class Task {
     this.queue = queue;
     firstQueue = queue.name;
     after = given.getAfterList();
+    onCancelled = after.isEmpty() ? OnCancelled.CANCEL : given.getOnCancelled();
     payload = given.getPayload();
     delayMillis = given.getDelayMs();
     priority = given.getPriority();
@@ -96,8 +106,18 @@ final class Task {
         && Objects.equals(repeat.hasTag() ? repeat.getTag() : null, tag)
         && Objects.equals(repeat.hasReplyTo() ? repeat.getReplyTo() : null, replyTo)
         && repeat.getDelayMs() <= delayMillis
-        && after.containsAll(repeat.getAfterList())
-        && awaited.stream().allMatch(task -> repeat.getAfterList().contains(task.id));
+        && (repeat.getAfterCount() == 0 || repeat.getOnCancelled() == onCancelled)
+        && repeat.getAfterList().stream().allMatch(id -> after.contains(id) || added.contains(id))
+        && awaited.stream()
+            .allMatch(task -> repeat.getAfterList().contains(task.id) || added.contains(task.id));
+  }
+
+  boolean isCancelledBy(Task step) {
+    return step.state == CANCELLED && onCancelled == OnCancelled.CANCEL;
+  }
+
+  boolean isOrWaitsFor(Task other) {
+    return equals(other) || awaited.stream().anyMatch(step -> step.isOrWaitsFor(other));
   }
 
   void forgetAttempts() {
@@ -182,6 +202,7 @@ final class Task {
             .setAttempt(attempt)
             .setResumed(isHeld(state) ? resumed : 0)
             .setCrashLooping(isHeld(state) && resumed > queue.settings.getMaxAttempts())
+            .setOnCancelled(onCancelled)
             .clearWaitingFor()
             .addAllWaitingFor(awaited.stream().map(task -> task.id).toList())
             .clearPayload()

@@ -11,6 +11,7 @@ import static io.viewq.protocol.wire.TaskState.DELAYED;
 import static io.viewq.protocol.wire.TaskState.OVERDUE;
 import static io.viewq.protocol.wire.TaskState.READY;
 
+import com.google.protobuf.ByteString;
 import io.viewq.protocol.wire.Changed;
 import io.viewq.protocol.wire.Complete;
 import io.viewq.protocol.wire.Completed;
@@ -23,6 +24,7 @@ import io.viewq.protocol.wire.EnqueuedTask;
 import io.viewq.protocol.wire.Event.Kind;
 import io.viewq.protocol.wire.Expected;
 import io.viewq.protocol.wire.Failure;
+import io.viewq.protocol.wire.FailureCause;
 import io.viewq.protocol.wire.NewTask;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Requeue;
@@ -143,6 +145,8 @@ final class Writes {
       Objection.requireSame(failure(Failure.newBuilder().setCode(TASK_NOT_FOUND)), gist);
     } else if (gist.getFailure().getCode() == TASK_NOT_FOUND) {
       throw new Objection(Rule.LOST_TASK, "the zone has " + task);
+    } else if (write.getUpdate().getAddAfterCount() > 0) {
+      addSteps(write, task, gist);
     } else if (write.hasClaimTask()) {
       claiming.scanned(write.getClaimTask(), task, worker, reply);
     } else {
@@ -151,6 +155,33 @@ final class Writes {
       if (!reply.hasFailure()) {
         change(write, task, worker, reply);
       }
+    }
+  }
+
+  /** The fleet adds only tasks that it has seen, and too few to reach a limit. */
+  private void addSteps(Write write, Task task, Reply gist) {
+    List<String> ids = write.getUpdate().getAddAfterList();
+    List<Task> steps = ids.stream().map(id -> board.shown(id, ByteString.EMPTY)).toList();
+    List<String> closing =
+        steps.stream().filter(it -> it.isOrWaitsFor(task)).map(it -> it.id).toList();
+    board.explain(task, state -> state == gist.getFailure().getState());
+    Failure.Builder refusal = Failure.newBuilder().setCode(TASK_UNAVAILABLE).setState(task.state);
+    boolean isDoomed = steps.stream().anyMatch(task::isCancelledBy);
+    if (task.state != TaskState.BLOCKED) {
+      Objection.requireSame(
+          failure(
+              Task.isFinished(task.state) ? refusal : refusal.setCause(FailureCause.NOT_BLOCKED)),
+          gist);
+    } else if (!isDoomed && !closing.isEmpty()) {
+      String named = gist.getFailure().getTask();
+      refusal
+          .setCause(FailureCause.CYCLE)
+          .setTask(closing.contains(named) ? named : closing.getFirst());
+      Objection.requireSame(failure(refusal), gist);
+    } else {
+      Objection.requireSame(changed(isDoomed ? CANCELLED : TaskState.BLOCKED), gist);
+      board.refile(task, task.queue, task.priority);
+      board.addSteps(task, ids);
     }
   }
 

@@ -1,24 +1,24 @@
-// One queue's tasks in one state, a page at a time.
+// One queue's or wave's tasks in one state, a page at a time.
 
 import { get, messageOf, zonePath } from "./api.js";
 import { inputById, note, show } from "./dom.js";
 import { printable } from "./format.js";
 import { PAGE_ROWS, showPager } from "./pages.js";
 import { arrange, forgetRows } from "./steady-rows.js";
-import { taskTable } from "./tasks.js";
+import { QUEUE_COLUMN, taskTable } from "./tasks.js";
 
 /** A page can be empty and have a next, as among tasks that are being recalled. */
 const MAX_EMPTY_PAGES = 20;
 
-export class QueueTasks {
+export class TaskPages {
   /** The cursors of the pages after the first, up to the one that is shown. @type {string[]} */
   #cursors = [];
   /** @type {{tasks: Task[], next?: string}} */
   #page = { tasks: [] };
 
-  /** @param {import("./task-set.js").TaskSet} queue @param {() => void} hurry @param {AbortSignal} abandoned */
-  constructor(queue, hurry, abandoned) {
-    this.queue = queue;
+  /** @param {import("./task-set.js").TaskSet} set @param {() => void} hurry @param {AbortSignal} abandoned */
+  constructor(set, hurry, abandoned) {
+    this.set = set;
     this.hurry = hurry;
     this.abandoned = abandoned;
     inputById("progress-state").onchange = () => this.#turnTo([]);
@@ -40,14 +40,14 @@ export class QueueTasks {
       tasks.map((task) => ({
         ...task,
         payload: undefined,
-        zone: this.queue.zone,
+        zone: this.set.zone,
         isOld: failure !== "",
       })),
     );
     show("progress-tasks", [rows, failure, state, !next], () => [
       failure && note("problem", `Not known. ${failure}`),
       rows.length > 0
-        ? taskTable(rows, false)
+        ? taskTable(rows, false, this.set.kind === "tag" ? [QUEUE_COLUMN] : [])
         : !failure &&
           note("empty", next || cursors.length > 0 ? "None on this page." : `No task is ${state}.`),
     ]);
@@ -72,7 +72,7 @@ export class QueueTasks {
     const query = new URLSearchParams({ state, limit: String(PAGE_ROWS), ...(after && { after }) });
     /** @type {{tasks: Task[], next?: string}} */
     const page = await get(
-      `${zonePath(this.queue.zone, "queues", this.queue.name, "tasks")}?${query}`,
+      `${zonePath(this.set.zone, `${this.set.kind}s`, this.set.name, "tasks")}?${query}`,
       { "Viewq-Episodes": "true" },
     );
     return page.tasks.length === 0 && page.next && triesLeft > 0
