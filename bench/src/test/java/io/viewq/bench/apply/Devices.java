@@ -4,6 +4,7 @@ import io.viewq.protocol.wire.Cancel;
 import io.viewq.protocol.wire.ClaimedTask;
 import io.viewq.protocol.wire.Claims;
 import io.viewq.protocol.wire.Complete;
+import io.viewq.protocol.wire.Configure;
 import io.viewq.protocol.wire.Enqueue;
 import io.viewq.protocol.wire.Extend;
 import io.viewq.protocol.wire.OpenSession;
@@ -242,6 +243,12 @@ final class Devices {
     Loader(int zone) {
       super(zone, "loader");
       tasksLeft = workload.backlogOf(zone);
+      if (workload.shape == Workload.Shape.AISLE) {
+        int capacity = (int) Math.round(workload.devices * workload.shareOf(zone));
+        script.add(
+            Write.newBuilder()
+                .setConfigure(Configure.newBuilder().setLock("aisle").setCapacity(capacity)));
+      }
     }
 
     @Override

@@ -38,6 +38,8 @@ final class Workload {
     PRIORITIES,
     /** Each task, the later ones too, has a lock of its own. */
     LOCKS,
+    /** Each also has one aisle's lock, which has room for all the zone's devices and no more. */
+    AISLE,
     /** They are delayed for a day. */
     DELAYED,
     /** They are cancelled. */
@@ -134,7 +136,9 @@ final class Workload {
     } else if (isWarehouse) {
       task.setPriority(priority());
     }
-    if (shape == Shape.LOCKS || (isWarehouse && random.nextInt(10) < 3)) {
+    if (shape == Shape.AISLE) {
+      task.addLocks("pallet-" + random.nextLong(1L << 40)).addLocks("aisle");
+    } else if (shape == Shape.LOCKS || (isWarehouse && random.nextInt(10) < 3)) {
       task.setLock("pallet-" + random.nextLong(1L << 40));
     }
     return switch (ids) {

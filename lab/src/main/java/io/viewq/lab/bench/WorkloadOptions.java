@@ -23,7 +23,8 @@ final class WorkloadOptions {
         "simple, or warehouse, which is the default in a scenario and with --keep.",
         "The warehouse has 40000 devices with a connection each, TLS, 200 million tasks, priorities,"
             + " pallets, long polls, cancels, updates and look-ups.",
-        "floor is the warehouse with tags, renewals and a reader of all events."
+        "floor is the warehouse with tags, renewals and a reader of all events.",
+        "aisles is the warehouse with a pallet and an aisle for each task, and three places in an aisle."
       })
   private Optional<Profile> profile = Optional.empty();
 
@@ -84,7 +85,7 @@ final class WorkloadOptions {
   @Option(
       names = "--locked",
       paramLabel = "SHARE",
-      description = "Share of tasks with a lock (default: 0.1; 0.3 in a warehouse).")
+      description = "Share of tasks with a lock (default: 0.1; 0.3 in a warehouse; 1 in aisles).")
   private Optional<Double> locked = Optional.empty();
 
   @Option(
@@ -125,7 +126,7 @@ final class WorkloadOptions {
             .orElse(isWarehouse && devices.isEmpty() ? WAREHOUSE_BACKLOG : DEFAULT_BACKLOG),
         backlogName.orElse(clusterIsKept && isWarehouse ? KEPT_BACKLOG : null),
         new Workload.Mix(
-            locked.orElse(isWarehouse ? 0.3 : 0.1),
+            locked.orElse(chosen == Profile.AISLES ? 1 : isWarehouse ? 0.3 : 0.1),
             requeued,
             withNext.orElse(isWarehouse ? 1 / 3.0 : 0)));
   }

@@ -49,6 +49,15 @@ public final class Catalog {
    */
   public record Pallets() implements Locks {}
 
+  /** {@link Pallets}, each of which stands in one of so many aisles. Its tasks lock both. */
+  public record Aisles(String prefix, int count) implements Locks {
+    public static final int CAPACITY = 3;
+
+    public String name(int number) {
+      return prefix + number;
+    }
+  }
+
   /**
    * What a queue's tasks are like.
    *
@@ -103,8 +112,18 @@ public final class Catalog {
   }
 
   /** Whether a held task hides fewer than {@link #LARGEST_PALLET} others, all in its own queue. */
-  boolean hasPallets() {
+  boolean hidesFewTasks() {
     return contents.locks() instanceof Pallets;
+  }
+
+  @Nullable String aisleOf(@Nullable String pallet) {
+    return pallet != null && contents.locks() instanceof Aisles aisles
+        ? aisles.name(Math.floorMod(pallet.hashCode(), aisles.count()))
+        : null;
+  }
+
+  private boolean hasPallets() {
+    return !(contents.locks() instanceof Pool);
   }
 
   NewTask task(TaskNumber number) {
@@ -114,7 +133,8 @@ public final class Catalog {
         contents.hasTags()
             ? "wave-" + number.series() + "-" + number.index() / TASKS_PER_WAVE
             : null;
-    return new NewTask(id(number), payload, traits.priority(), traits.lock(), tag);
+    return new NewTask(
+        id(number), payload, traits.priority(), traits.lock(), aisleOf(traits.lock()), tag);
   }
 
   /** Whether it is the task's payload, which this does not make again. */
@@ -192,7 +212,7 @@ public final class Catalog {
     }
     return switch (contents.locks()) {
       case Pool(String prefix, int size) -> prefix + random.nextInt(size);
-      case Pallets _ -> pallet(random);
+      case Pallets _, Aisles _ -> pallet(random);
     };
   }
 

@@ -43,6 +43,8 @@ public final class Ledger {
     private boolean mustCancel;
     private @Nullable Hold task;
     private @Nullable Hold lock;
+    private @Nullable AisleHolds aisle;
+    private long token;
 
     private Sent(Operation operation, long afterPosition) {
       this.operation = operation;
@@ -57,6 +59,7 @@ public final class Ledger {
   private final Map<String, QueueLedger> queues = new LinkedHashMap<>();
   private final Holds tasks = new Holds();
   private final Holds locks = new Holds();
+  private final Map<String, AisleHolds> aisles = new ConcurrentHashMap<>();
   // A task has one of these in flight at most, so that each has only its holders to race with.
   private final Map<String, Operation.ById> namedById = new ConcurrentHashMap<>();
   private final Set<String> cancelRequested = ConcurrentHashMap.newKeySet();
@@ -210,7 +213,7 @@ public final class Ledger {
   }
 
   private void noteClaimable(QueueLedger queue, Sent sent) {
-    if (queue.catalog().hasPallets()) {
+    if (queue.catalog().hidesFewTasks()) {
       // In this order, so that each answer whose effects are missing counts as overlapping.
       sent.answeredBefore = answeredCount.sum();
       sent.claimable = queue.claimable();
@@ -236,6 +239,11 @@ public final class Ledger {
           sent.lock = requireNonNull(lockStripe.last(grant.lock()));
           sent.lock.releaseSent();
         }
+      }
+      if (grant.aisle() != null) {
+        sent.aisle = aisle(grant.aisle());
+        sent.token = grant.token();
+        sent.aisle.releaseSent(sent.token);
       }
     }
   }
@@ -274,6 +282,13 @@ public final class Ledger {
         synchronized (lockStripe) {
           check(lockStripe.end(sent.lock, answer.position()), Kind.LOCK_HELD_TWICE, sent, answer);
         }
+      }
+      if (sent.aisle != null) {
+        check(
+            sent.aisle.releasedAt(sent.token, answer.position()),
+            Kind.CAPACITY_PASSED,
+            sent,
+            answer);
       }
       if (sent.operation instanceof Operation.Requeue) {
         requeued(hold.task(), sent, answer);
@@ -367,6 +382,13 @@ public final class Ledger {
                   : acceptWithLock(lock, task, grant, sent, answer));
       if (right) {
         check(task.isInTurn(grant, position), Kind.CLAIMED_OUT_OF_ORDER, sent, answer);
+        if (grant.aisle() != null) {
+          check(
+              aisle(grant.aisle()).claimedAt(grant.token(), position),
+              Kind.CAPACITY_PASSED,
+              sent,
+              answer);
+        }
         task.claimed();
         stripe.begin(grant.id(), task);
       }
@@ -397,6 +419,10 @@ public final class Ledger {
             Kind.TOKEN_OUT_OF_ORDER,
             sent,
             answer);
+  }
+
+  private AisleHolds aisle(String name) {
+    return aisles.computeIfAbsent(name, _ -> new AisleHolds(Catalog.Aisles.CAPACITY));
   }
 
   private QueueLedger queue(String name) {

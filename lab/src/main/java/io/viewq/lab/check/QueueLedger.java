@@ -85,7 +85,8 @@ final class QueueLedger {
           && seen.id().equals(id)
           && seen.queue().equals(catalog.queue())
           && catalog.isPayloadOf(original, seen.payload())
-          && Objects.equals(seen.lock(), original.lock());
+          && Objects.equals(seen.lock(), original.lock())
+          && Objects.equals(seen.aisle(), catalog.aisleOf(original.lock()));
     }
 
     /** Returns false if a task that should have come after this one was claimed before it. */
@@ -210,7 +211,7 @@ final class QueueLedger {
   }
 
   private void addClaimable(long tasks) {
-    if (catalog.hasPallets()) {
+    if (catalog.hidesFewTasks()) {
       claimable.addAndGet(tasks);
     }
   }

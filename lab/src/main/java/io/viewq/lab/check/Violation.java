@@ -10,6 +10,8 @@ public record Violation(Kind kind, String detail) {
     DAMAGED_TASK,
     TASK_HELD_TWICE,
     LOCK_HELD_TWICE,
+    /** More tasks held an aisle at once than it has room for. */
+    CAPACITY_PASSED,
     /** A claim gave a task that had been completed or cancelled. */
     CLAIMED_AFTER_COMPLETION,
     /** Claims passed over a task of the backlog that was ready and had no lock. */

@@ -60,6 +60,14 @@ final class HttpLink implements Link {
         .thenApply(body -> counts(JSON.readTree(body)));
   }
 
+  @Override
+  public CompletableFuture<?> setCapacity(String lock, int capacity) {
+    byte[] body = JSON.writeValueAsBytes(Map.of("lock", lock, "capacity", capacity));
+    return connection.call(
+        Request.post(zonePath + "configure", session + ":" + lastSeq.incrementAndGet(), body),
+        authorization);
+  }
+
   private Request request(Operation operation) {
     if (operation instanceof Operation.LookUp(_, String id)) {
       return Request.get(zonePath + "tasks/" + id).orTaskError();
@@ -111,6 +119,10 @@ final class HttpLink implements Link {
     }
     if (task.tag() != null) {
       body.put("tag", task.tag());
+    }
+    if (task.aisle() != null) {
+      body.putArray("locks").add(task.lock()).add(task.aisle());
+      return body;
     }
     return task.lock() == null ? body : body.put("lock", task.lock());
   }
@@ -165,7 +177,8 @@ final class HttpLink implements Link {
         task.required("priority").longValue(),
         task.required("attempt").intValue(),
         token,
-        task.path("lock").stringValue(null));
+        task.path("lock").stringValue(null),
+        task.path("locks").path(1).stringValue(null));
   }
 
   private static Counts counts(JsonNode queue) {

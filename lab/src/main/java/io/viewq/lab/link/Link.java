@@ -9,6 +9,8 @@ import java.util.concurrent.CompletableFuture;
 public interface Link {
   CompletableFuture<Answer> send(Operation operation);
 
+  CompletableFuture<?> setCapacity(String lock, int capacity);
+
   /** Reads the counts of a queue in the session's zone. */
   CompletableFuture<Counts> count(String queue);
 }

@@ -67,6 +67,11 @@ final class NativeLink implements Link {
     throw new CompletionException(thrown);
   }
 
+  @Override
+  public CompletableFuture<?> setCapacity(String lock, int capacity) {
+    return session.setCapacity(lock, capacity).start();
+  }
+
   private static Claim encode(Operation.Claim claim) {
     return Claim.newBuilder().addAllQueues(claim.queues()).build();
   }
@@ -88,6 +93,9 @@ final class NativeLink implements Link {
             .setPayload(UnsafeByteOperations.unsafeWrap(task.payload()));
     if (task.tag() != null) {
       message.setTag(task.tag());
+    }
+    if (task.aisle() != null) {
+      return message.addLocks(task.lock()).addLocks(task.aisle()).build();
     }
     return (task.lock() == null ? message : message.setLock(task.lock())).build();
   }
@@ -143,7 +151,8 @@ final class NativeLink implements Link {
             task.getPriority(),
             task.getAttempt(),
             /* token= */ 0,
-            task.hasLock() ? task.getLock() : null));
+            task.hasLock() ? task.getLock() : null,
+            task.getLocksCount() > 1 ? task.getLocks(1) : null));
   }
 
   private static long created(Reply reply) {
@@ -167,7 +176,8 @@ final class NativeLink implements Link {
               task.getPriority(),
               task.getAttempt(),
               task.getToken(),
-              task.hasLock() ? task.getLock() : null));
+              task.hasLock() ? task.getLock() : null,
+              task.getLocksCount() > 1 ? task.getLocks(1) : null));
     }
     return grants;
   }

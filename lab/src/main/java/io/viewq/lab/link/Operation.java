@@ -21,7 +21,12 @@ public sealed interface Operation {
   }
 
   record NewTask(
-      String id, byte[] payload, long priority, @Nullable String lock, @Nullable String tag) {}
+      String id,
+      byte[] payload,
+      long priority,
+      @Nullable String lock,
+      @Nullable String aisle,
+      @Nullable String tag) {}
 
   record Enqueue(String queue, List<NewTask> tasks) implements Operation {}
 

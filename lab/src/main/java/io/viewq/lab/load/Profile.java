@@ -9,7 +9,9 @@ public enum Profile {
   /** A site at its peak. Its locks are pallets. */
   WAREHOUSE(5, 0.5, 0.5, 0.1, 0.02, 0),
   /** The same with tags, renewals and one reader of all events. */
-  FLOOR(5, 0.5, 0.5, 0.1, 0.02, 0.25);
+  FLOOR(5, 0.5, 0.5, 0.1, 0.02, 0.25),
+  /** A warehouse whose tasks also lock their pallet's aisle, which has room for a few. */
+  AISLES(5, 0.5, 0.5, 0.1, 0.02, 0);
 
   final int priorities;
 

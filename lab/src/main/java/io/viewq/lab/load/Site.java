@@ -47,6 +47,8 @@ final class Site {
   private static final Duration LONGEST_IDLENESS = Duration.ofMinutes(4);
   // Few enough that claims often meet a held lock, and enough that locked tasks do not pile up.
   private static final int LOCKS_PER_HOLDER = 2;
+  // About half of the devices hold a task at any time, so that claims often meet a full aisle.
+  private static final int DEVICES_PER_AISLE = 6;
 
   private final String run = Integer.toString(ThreadLocalRandom.current().nextInt(1 << 30), 36);
   private final Workload workload;
@@ -120,6 +122,9 @@ final class Site {
     // Or the pacer would send each zone's operations in a burst.
     Collections.shuffle(workers, random);
     Collections.shuffle(bystanders, random);
+    if (profile == Profile.AISLES) {
+      setCapacities();
+    }
   }
 
   /** Takes over the backlog of that name, if an earlier run has loaded it. */
@@ -225,6 +230,7 @@ final class Site {
                   run + slice + share.zone() + "-",
                   1 + (int) (LOCKS_PER_HOLDER * locked * share.devices()));
           case WAREHOUSE, FLOOR -> new Catalog.Pallets();
+          case AISLES -> aislesOf(share);
         };
     String prefix = requireNonNullElse(workload.backlogName(), run) + slice + "q";
     List<String> queues = IntStream.range(0, workload.queues()).mapToObj(i -> prefix + i).toList();
@@ -234,6 +240,23 @@ final class Site {
     ledger.addQueue(trickle, contents(0, locks));
     int parkedDevices = share.devices() - profile.workers(share);
     return new Zone(share, ledger, queues, new Trickle(trickle, ledger, parkedDevices));
+  }
+
+  private Catalog.Aisles aislesOf(ZoneShare share) {
+    return new Catalog.Aisles(
+        run + "s" + share.slice() + "-aisle-", Math.ceilDiv(share.devices(), DEVICES_PER_AISLE));
+  }
+
+  private void setCapacities() throws IOException, InterruptedException {
+    Window window = new Window("set the aisles' capacities", REQUESTS_IN_FLIGHT, patience);
+    for (Zone zone : zones) {
+      Catalog.Aisles aisles = aislesOf(zone.share());
+      for (int number = 0; number < aisles.count(); number++) {
+        String aisle = aisles.name(number);
+        window.submit(() -> link(zone).setCapacity(aisle, Catalog.Aisles.CAPACITY));
+      }
+    }
+    window.awaitAll();
   }
 
   private Catalog.Contents contents(double locked, Catalog.Locks locks) {

@@ -55,7 +55,9 @@ public record Workload(
         payloadBytes >= EMPTY_STRING_BYTES && payloadBytes <= Limits.PAYLOAD_BYTES,
         "a payload must have from 2 to " + Limits.PAYLOAD_BYTES + " bytes");
     if (backlogName != null) {
-      require(profile.isWarehouse(), "only the warehouse load can reuse a backlog");
+      require(
+          profile == Profile.WAREHOUSE || profile == Profile.FLOOR,
+          "only the warehouse load can reuse a backlog");
       require(backlogName.matches("\\w{1,40}"), "a backlog's name has 1 to 40 letters or digits");
     }
   }

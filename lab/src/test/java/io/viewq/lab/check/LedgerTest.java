@@ -12,8 +12,13 @@ import io.viewq.lab.link.Operation.NewTask;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Each check is shown the one wrong answer that it exists for. Both tasks have the same lock. */
 class LedgerTest {
@@ -35,6 +40,32 @@ class LedgerTest {
         ledger.sending(new Operation.Complete(second, CLAIM)), answer(13, grant(b, 1, 102)));
     ledger.counted("q", new Counts(0, 1, 1, 0, 0));
     assertFound();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"20, false", "21, true"})
+  void findsAnAisleWithTooManyHoldersThoughTheReleaseIsAnsweredLater(
+      long releasedAt, boolean isCrowded) {
+    Catalog.Locks aisle = new Catalog.Aisles("aisle-", 1);
+    ledger.addQueue("aisles", new Catalog.Contents(20, 1, 0, 1, aisle, /* hasTags= */ false));
+    Map<String, NewTask> byPallet = new LinkedHashMap<>();
+    ledger.issue("aisles", 20).tasks().forEach(task -> byPallet.putIfAbsent(task.lock(), task));
+    Iterator<NewTask> apart = byPallet.values().iterator();
+    Grant first = claimInAisle(10, apart.next());
+    claimInAisle(11, apart.next());
+    claimInAisle(12, apart.next());
+
+    Ledger.Sent release = ledger.sending(new Operation.Complete(first, null));
+    claimInAisle(20, apart.next());
+    assertFound();
+    ledger.answered(release, answer(releasedAt));
+    assertThat(violations.count()).isEqualTo(isCrowded ? 1 : 0);
+
+    claimInAisle(30, apart.next());
+    assertThat(violations.first())
+        .extracting(Violation::kind)
+        .containsOnly(Kind.CAPACITY_PASSED)
+        .hasSize(isCrowded ? 2 : 1);
   }
 
   @Test
@@ -216,6 +247,12 @@ class LedgerTest {
 
   private Grant claim(long position, Grant grant) {
     return ledger.answered(ledger.sending(CLAIM), answer(position, grant));
+  }
+
+  private Grant claimInAisle(long position, NewTask task) {
+    Grant grant =
+        new Grant(task.id(), "aisles", task.payload(), 0, 1, position, task.lock(), task.aisle());
+    return ledger.answered(ledger.sending(new Operation.Claim("aisles")), answer(position, grant));
   }
 
   private void complete(long position, Grant grant) {

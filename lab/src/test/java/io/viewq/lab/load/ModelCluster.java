@@ -109,6 +109,11 @@ final class ModelCluster implements Connector {
           }
 
           @Override
+          public CompletableFuture<?> setCapacity(String lock, int capacity) {
+            throw new UnsupportedOperationException("the model has no capacities");
+          }
+
+          @Override
           public CompletableFuture<Counts> count(String queue) {
             return CompletableFuture.supplyAsync(() -> counts(zone, queue), thread);
           }

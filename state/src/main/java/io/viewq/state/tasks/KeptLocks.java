@@ -105,9 +105,6 @@ record KeptLocks(Tables tables, long nowMillis) {
   }
 
   private boolean isKeptFrom(Lock lock, long priority) {
-    if (lock.wantingCount() == 0) {
-      return false;
-    }
     IndexEntry first = firstWanting(lock, Rank.LOWEST);
     for (int seen = 0; first != null && seen < MOST_QUEUES; seen++) {
       long queue = first.rank().queue();
@@ -158,16 +155,14 @@ record KeptLocks(Tables tables, long nowMillis) {
 
   private List<IndexEntry> firstInLine(Lock lock, long queue) {
     long millis = tables.ledger().delaysEndedMillis;
-    return tables
-        .indexes()
-        .list(lock.wanting(), Rank.startOfQueue(queue), millis, FIRST_IN_LINE)
-        .stream()
+    return lock.listWanting(Rank.startOfQueue(queue), millis, FIRST_IN_LINE).stream()
         .filter(entry -> entry.rank().queue() == queue)
         .toList();
   }
 
   private @Nullable IndexEntry firstWanting(Lock lock, Rank from) {
-    return tables.indexes().ceiling(lock.wanting(), from, tables.ledger().delaysEndedMillis);
+    List<IndexEntry> first = lock.listWanting(from, tables.ledger().delaysEndedMillis, 1);
+    return first.isEmpty() ? null : first.getFirst();
   }
 
   private void answer(TaskQueue queue) {

@@ -306,7 +306,7 @@ final class Keys {
     return Key.of(0x52, zone, lock);
   }
 
-  /** The index of a lock's ready and delayed tasks that need others too, ranked as in its lanes. */
+  /** The index of a lock's ready and delayed tasks that need others too: see {@link LockRow}. */
   static Key wanting(Name zone, Name lock) {
     return Key.of(0x53, zone, lock);
   }

@@ -29,8 +29,14 @@ final class LockRow extends Slot {
 
   @Nullable Name worker;
 
-  /** How many tasks are in its index of {@link Keys#wanting}. */
+  /** How many of its ready and delayed tasks need other locks too. */
   long wanting;
+
+  /**
+   * The only such task, until there is a second and both go to {@link Keys#wanting}. So a pallet's
+   * lock mostly takes one row.
+   */
+  @Nullable IndexEntry loneWanting;
 
   /** Its place among the {@link LockAlarms} while it is {@linkplain KeptLocks kept}. */
   @Nullable Rank keptAlarm;
@@ -72,6 +78,10 @@ final class LockRow extends Slot {
             .unsigned(row.held)
             .unsigned(row.wanting);
         LockAlarms.write(row.keptAlarm, out);
+        out.flag(row.loneWanting != null);
+        if (row.loneWanting != null) {
+          row.loneWanting.target().copySecondText(row.loneWanting.rank().write(out));
+        }
       }
       out.optionalName(row.worker);
       if (row.task != null) {
@@ -91,10 +101,11 @@ final class LockRow extends Slot {
         row.held = in.unsignedInt();
         row.wanting = in.unsigned();
         row.keptAlarm = LockAlarms.read(in);
+        row.loneWanting = in.flag() ? new IndexEntry(Rank.read(in), taskOf(key, in)) : null;
         row.worker = in.optionalName();
       }
       if (row.worker != null) {
-        row.task = Key.of(Keys.TASK, key.fields().name(), in);
+        row.task = taskOf(key, in);
       }
       row.mayHaveParked = !in.hasMore() || in.flag(); // Release 0.1.0 wrote no flag.
       return row;
@@ -105,7 +116,12 @@ final class LockRow extends Slot {
       return 160
           + (row.worker == null ? 0 : row.worker.length())
           + (row.task == null ? 0 : row.task.length())
-          + (row.keptAlarm == null ? 0 : 48);
+          + (row.keptAlarm == null ? 0 : 48)
+          + (row.loneWanting == null ? 0 : 128 + row.loneWanting.target().length());
+    }
+
+    private static Key taskOf(Key lock, RowReader id) {
+      return Key.of(Keys.TASK, lock.fields().name(), id);
     }
   }
 }

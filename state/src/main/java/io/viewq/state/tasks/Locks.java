@@ -312,18 +312,47 @@ final class Locks {
     /** Lists a waiting task that needs other locks too. None of this one's may be in a run. */
     void addWanting(TaskQueue queue, IndexEntry task) {
       LockRow row = rowToChange();
-      if (row.wanting++ == 0) {
+      IndexEntry entry = new IndexEntry(task.rank().inQueue(queue.number), task.target());
+      if (row.loneWanting != null) {
         indexes.noteEmpty(wanting());
+        indexes.add(wanting(), row.loneWanting.rank(), row.loneWanting.target());
+        row.loneWanting = null;
       }
-      indexes.add(wanting(), task.rank().inQueue(queue.number), task.target());
+      if (row.wanting++ == 0) {
+        row.loneWanting = entry;
+      } else {
+        indexes.add(wanting(), entry.rank(), entry.target());
+      }
       save(row);
+    }
+
+    /**
+     * Returns up to that many of those tasks that are ready by that time, ranked as in its lanes.
+     */
+    List<IndexEntry> listWanting(Rank from, long millis, int most) {
+      LockRow row = rows.get(key);
+      IndexEntry lone = row == null ? null : row.loneWanting;
+      if (lone == null) {
+        return wantingCount() == 0 ? List.of() : indexes.list(wanting(), from, millis, most);
+      }
+      return lone.rank().isBefore(from) || lone.rank().readyMillis() > millis
+          ? List.of()
+          : List.of(lone);
+    }
+
+    private boolean isWantedBy(Rank task) {
+      List<IndexEntry> next = listWanting(task, Long.MAX_VALUE, 1);
+      return !next.isEmpty() && next.getFirst().rank().equals(task);
     }
 
     void removeWanting(TaskQueue queue, IndexEntry task) {
       stopKeeping();
       LockRow row = Linked.row(rows.get(key), key);
       row.wanting--;
-      indexes.remove(wanting(), task.rank().inQueue(queue.number));
+      if (row.loneWanting == null) {
+        indexes.remove(wanting(), task.rank().inQueue(queue.number));
+      }
+      row.loneWanting = null;
       save(row);
     }
 
@@ -494,8 +523,7 @@ final class Locks {
      * priority than that.
      */
     boolean isNeededMoreUrgently(long priority) {
-      return urgency.isNeededBefore(
-          lanes, priority, task -> wantingCount() == 0 || !indexes.contains(wanting(), task));
+      return urgency.isNeededBefore(lanes, priority, task -> !isWantedBy(task));
     }
 
     @Nullable IndexEntry mostUrgent() {
@@ -684,7 +712,7 @@ final class Locks {
       return parkedLanes;
     }
 
-    Key wanting() {
+    private Key wanting() {
       if (wanting == null) {
         wanting = Keys.wanting(zone, name);
       }

@@ -181,7 +181,12 @@ final class NameSearch {
                     .map(this::describe)
                     .toList()
                 : inLanes);
-    firstIn(Keys.wanting(Name.of(zone), Name.of(lock)), most).stream()
+    tables
+        .locks()
+        .named(Name.of(zone), Name.of(lock))
+        .listWanting(Rank.LOWEST, Long.MAX_VALUE, most)
+        .stream()
+        .map(entry -> describe(tables.live().peek(entry)))
         .filter(task -> !inLanes.contains(task))
         .limit(most - found.size())
         .forEach(found::add);

@@ -117,9 +117,21 @@ final class Offers {
         : null;
   }
 
-  /** Returns the first offers at or above the rank that are ready, in claim order. */
+  /**
+   * Guesses which tasks with rows claims will take from that offer on. Those with several locks
+   * mostly wait in a few long lanes, and are offered only just before their turn.
+   */
   List<IndexEntry> head(TaskQueue queue, Rank from, int limit) {
-    return indexes.list(queue.offeredIndex, from, ledger.delaysEndedMillis, limit);
+    long millis = ledger.delaysEndedMillis;
+    List<IndexEntry> offers = indexes.list(queue.offeredIndex, from, millis, limit);
+    if (queue.withSeveralLocks == 0) {
+      return offers;
+    }
+    return Stream.concat(
+            offers.stream(), indexes.list(queue.blockedIndex, from, millis, limit).stream())
+        .sorted(Comparator.comparing(IndexEntry::rank))
+        .limit(limit)
+        .toList();
   }
 
   /** Returns the notice of a lane that may by now have a task to rank before the offer. */

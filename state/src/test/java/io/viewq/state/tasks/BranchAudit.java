@@ -47,7 +47,11 @@ final class BranchAudit {
             .filter(task -> task.hasSeveralLocks() && task.isWaiting())
             .map(task -> task.key)
             .collect(toSet());
-    expect(targetsOf(lock.wanting()).equals(wanting), "wrong tasks want", lock.name);
+    List<IndexEntry> listed = lock.listWanting(Rank.LOWEST, Long.MAX_VALUE, Integer.MAX_VALUE);
+    expect(
+        listed.stream().map(IndexEntry::target).collect(toSet()).equals(wanting),
+        "wrong tasks want",
+        lock.name);
     expect(lock.wantingCount() == wanting.size(), "wanting tasks are miscounted", lock.name);
     Set<Key> branches = parked.getOrDefault(lock.name, Set.of());
     expect(targetsOf(lock.parkedBranches()).equals(branches), "wrongly parked", lock.name);

@@ -104,6 +104,37 @@ class ValidRequestTest {
   }
 
   @Test
+  void aTaskHasUpToEightDifferentLocks() {
+    List<String> eight = List.of("a", "b", "c", "d", "e", "f", "g", "h");
+
+    assertThat(verdict(enqueue(task("0").addAllLocks(eight).addAfter("x")))).isEqualTo(VALID);
+    assertThat(verdict(enqueue(task("0").addAllLocks(eight).addLocks("i"))))
+        .contains("`locks` has 9 entries");
+    assertThat(verdict(enqueue(task("0").addLocks("a").addLocks("b").addLocks("a"))))
+        .contains("'a' twice");
+    assertThat(verdict(enqueue(task("0").addLocks("a").addLocks(""))))
+        .contains("`locks` is missing or empty");
+    assertThat(verdict(enqueue(task("0").addLocks("a").setLock("b")))).contains("not both");
+  }
+
+  @Test
+  void aCapacityGoesWithALockAndNothingElse() {
+    Configure aisle = Configure.newBuilder().setLock("aisle").setCapacity(3).build();
+
+    assertRange(0, 1_000_000, n -> write().setConfigure(aisle.toBuilder().setCapacity((int) n)));
+    for (Configure.Builder wrong :
+        List.of(
+            aisle.toBuilder().clearLock(),
+            aisle.toBuilder().clearCapacity(),
+            aisle.toBuilder().setLock(""),
+            aisle.toBuilder().setQueue("q"),
+            aisle.toBuilder().setPaused(false),
+            configure().setCapacity(3))) {
+      assertThat(verdict(write().setConfigure(wrong))).startsWith(INVALID);
+    }
+  }
+
+  @Test
   void bytesAreValidExactlyUpToTheirLimits() {
     String largest = '"' + "x".repeat(PAYLOAD_BYTES - 2) + '"';
     Complete.Builder complete =
