@@ -1,10 +1,10 @@
 package io.viewq.api.connection;
 
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.netty.util.concurrent.EventExecutor;
-import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
 import java.util.concurrent.RejectedExecutionException;
@@ -18,6 +18,9 @@ import java.util.concurrent.RejectedExecutionException;
  */
 final class Arrivals {
   private static final long SLICE_NANOS = MICROSECONDS.toNanos(500);
+
+  private static final long OVERDUE_NANOS = MILLISECONDS.toNanos(500);
+  private static final long OVERDUE_SLICE_NANOS = MILLISECONDS.toNanos(20);
 
   /** A pass reads at most 4,096 sockets at first, and twice as many after each that was full. */
   private static final int PASSES_OVER_ALL_SOCKETS = 8;
@@ -49,9 +52,9 @@ final class Arrivals {
     }
   }
 
-  /** Whether steps have been waiting, without a break, for that long. */
-  boolean hasBeenBusyFor(Duration time) {
-    return !waiting.isEmpty() && System.nanoTime() - busySinceNanos >= time.toNanos();
+  /** Whether these clients have by now waited longer than those that are further on. */
+  boolean isOverdue() {
+    return !waiting.isEmpty() && System.nanoTime() - busySinceNanos >= OVERDUE_NANOS;
   }
 
   void remove(Runnable step) {
@@ -83,7 +86,8 @@ final class Arrivals {
   private void takeSlice() {
     isDue = false;
     long startNanos = System.nanoTime();
-    while (!waiting.isEmpty() && System.nanoTime() - startNanos < SLICE_NANOS) {
+    long sliceNanos = isOverdue() ? OVERDUE_SLICE_NANOS : SLICE_NANOS;
+    while (!waiting.isEmpty() && System.nanoTime() - startNanos < sliceNanos) {
       waiting.removeFirst().run();
     }
     continueInNextPass();

@@ -44,9 +44,6 @@ public final class Handshakes implements Executor, AutoCloseable {
   /** How long a finished handshake waits for the first bytes, which mostly are right behind it. */
   private static final long PREVIEW_MILLIS = 50;
 
-  /** Once a queue has lasted this long, its clients wait longer than any that are connected. */
-  private static final Duration YIELDS_FOR = Duration.ofMillis(500);
-
   /** Does costly work on a connection's first bytes, to spare the loop that will serve it. */
   public interface Preview {
     /** Consumes nothing, and returns false if it needs more bytes. */
@@ -257,7 +254,7 @@ public final class Handshakes implements Executor, AutoCloseable {
         channel.pipeline().fireChannelReadComplete();
         // Where cores are short, the other threads go first. A low priority would not do: a thread
         // that starves in Java code holds up the collector's next pause, and so the whole node.
-        if (!desk.unbegun.hasBeenBusyFor(YIELDS_FOR)) {
+        if (!desk.unbegun.isOverdue()) {
           Thread.yield();
         }
       }

@@ -30,6 +30,7 @@ public enum Scenario {
   TWO_SILENT(DoubleFault.BOTH_SILENT, 10, "10s"),
   SUCCESSOR_KILLED(DoubleFault.SUCCESSOR_KILLED, 10, "10s"),
   SLOW_CPU(SlowSequencer.CPU, 10, "20s"),
+  STOLEN_CPU(SlowSequencer.STOLEN_CPU, 3, "2m"),
   SLOW_DISK(SlowSequencer.DISK, 10, "20s"),
   DISTANT(SlowSequencer.DISTANCE, 10, "20s"),
   LOSSY(SlowSequencer.LOSS, 10, "20s"),
@@ -153,6 +154,7 @@ public enum Scenario {
         || script instanceof FollowerFault
         || script instanceof Stampede
         || this == SLOW_CPU
+        || this == STOLEN_CPU
         || this == SLOW_DISK
         || this == SIGTERM
         || this == FLUSH_BACKLOG;

@@ -9,10 +9,14 @@ import io.viewq.lab.stage.Stage;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Supplier;
 
 /** The busiest sequencer's node goes on answering, but badly. Devices should soon not notice. */
 enum SlowSequencer implements Script {
   CPU,
+  /** It stalls for two fifths of the time, mostly briefly, as on a host with other guests. */
+  STOLEN_CPU,
   DISK,
   DISTANCE,
   LOSS,
@@ -27,7 +31,7 @@ enum SlowSequencer implements Script {
   private static final int TARGET_MILLIS = 250;
 
   boolean needsPrivateNetwork() {
-    return this != CPU && this != DISK;
+    return this != CPU && this != STOLEN_CPU && this != DISK;
   }
 
   @Override
@@ -76,7 +80,8 @@ enum SlowSequencer implements Script {
   private void slow(Stage stage, LocalNode node) throws IOException, InterruptedException {
     Duration length = GRACE.plus(stage.setup().duration());
     switch (this) {
-      case CPU -> starve(node, length);
+      case CPU -> starve(node, length, () -> STOPPED, () -> RUNNING);
+      case STOLEN_CPU -> starve(node, length, () -> logNormal(10), () -> logNormal(15));
       case DISK -> {
         try (SlowDisk _ = new SlowDisk(node)) {
           Thread.sleep(length);
@@ -95,11 +100,17 @@ enum SlowSequencer implements Script {
     }
   }
 
-  private static void starve(LocalNode node, Duration length)
+  private static Duration logNormal(double medianMillis) {
+    double spread = Math.exp(ThreadLocalRandom.current().nextGaussian());
+    return Duration.ofMillis(Math.round(medianMillis * spread));
+  }
+
+  private static void starve(
+      LocalNode node, Duration length, Supplier<Duration> stopped, Supplier<Duration> running)
       throws IOException, InterruptedException {
     for (Instant end = Instant.now().plus(length); Instant.now().isBefore(end); ) {
-      node.pauseFor(STOPPED);
-      Thread.sleep(RUNNING);
+      node.pauseFor(stopped.get());
+      Thread.sleep(running.get());
     }
   }
 }
