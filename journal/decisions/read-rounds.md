@@ -2,6 +2,8 @@
 
 Topic: Speed and overload
 
+[A beat](beat.md) has since replaced the rounds.
+
 ## Problem
 
 On the warehouse load at 30,000 a second, an operation took 562 to 594 µs of CPU over five nodes, and the aim was 340 with a median claim within 5 ms.

@@ -13,11 +13,12 @@ import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 
 /**
  * A thread that works in passes: it reads its sockets, runs its tasks and timers, does the {@link
  * #work} that these caused, and then sends all its {@link #output}. Batches so grow with the load,
- * and no timer holds anything back.
+ * and only a {@link #setBeat beat} holds anything back.
  *
  * <p>Netty logs what a task throws and carries on. This loop reports it as a failure of the node.
  */
@@ -36,7 +37,7 @@ public final class IoLoop implements Scheduler, AutoCloseable {
   private final Queue<Runnable> forNextPass = new ConcurrentLinkedQueue<>();
   private final ThreadProgress passes = new ThreadProgress();
   private final long madeNanos = System.nanoTime();
-  private long sleepNanos = UNTIL_WOKEN;
+  private volatile LongSupplier nanosToNextPass = () -> 0;
   private Runnable afterWork = () -> {};
 
   public IoLoop(String name, Consumer<Throwable> failed) {
@@ -45,7 +46,13 @@ public final class IoLoop implements Scheduler, AutoCloseable {
     thread =
         Threads.create(name, () -> FastThreadLocalThread.runWithFastThreadLocal(this::run), failed);
     netty =
-        new ManualIoEventLoop(thread, EpollIoHandler.newFactory()) {
+        new ManualIoEventLoop(
+            thread,
+            loop ->
+                new PacedSockets(
+                    EpollIoHandler.newFactory().newHandler(loop),
+                    () -> nanosToNextPass.getAsLong(),
+                    PacedSockets.Tasks.WITH_THE_NEXT_READ)) {
           @Override
           protected boolean canBlock() {
             return forNextPass.isEmpty();
@@ -112,9 +119,12 @@ public final class IoLoop implements Scheduler, AutoCloseable {
     new Periodic(MILLISECONDS.toNanos(periodMillis), task).schedule();
   }
 
-  /** Has the next pass begin by then, which is cheaper than a timer. For {@link #afterWork}. */
-  public void wakeWithin(long nanos) {
-    sleepNanos = nanos;
+  /**
+   * Sets what each pass asks how long to wait for the next, whatever arrives meanwhile. Only timers
+   * come sooner. With 0 it waits for an event instead. For any thread.
+   */
+  public void setBeat(LongSupplier nanosToNextPass) {
+    this.nanosToNextPass = nanosToNextPass;
   }
 
   /** Runs a task once, in the same pass as those that next repeat with that period. */
@@ -182,8 +192,7 @@ public final class IoLoop implements Scheduler, AutoCloseable {
       wakeups.flush();
       passes.step();
 
-      netty.run(sleepNanos, TASK_NANOS);
-      sleepNanos = UNTIL_WOKEN;
+      netty.run(UNTIL_WOKEN, TASK_NANOS);
     }
     while (!netty.isTerminated()) {
       netty.runNow();

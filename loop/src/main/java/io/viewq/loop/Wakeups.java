@@ -30,8 +30,11 @@ public final class Wakeups {
 
   /** Has this thread put its wake-ups off from now on. It must {@link #flush} before it sleeps. */
   static Wakeups ofThisThread() {
-    Wakeups own = new Wakeups();
-    OWN.set(own);
+    Wakeups own = OWN.get();
+    if (own == null) {
+      own = new Wakeups();
+      OWN.set(own);
+    }
     return own;
   }
 
