@@ -22,7 +22,11 @@ import java.util.function.Supplier;
  * fails.
  */
 public final class TaskReader {
-  private static final int AT_ONCE = 64;
+  private static final int FEWEST_AT_ONCE = 64;
+  private static final int MOST_AT_ONCE = 2_048;
+
+  /** Beyond the fewest, it reads as many tasks at once as would have about this size. */
+  private static final int BYTES_AT_ONCE = 4 << 20;
 
   private final Function<String, Zone> zones;
   private final Duration timeout;
@@ -35,6 +39,9 @@ public final class TaskReader {
 
   /** An answer may lead to a further read, and a long chain of those must not fill the stack. */
   private boolean isHandingOver;
+
+  private int atOnce = FEWEST_AT_ONCE;
+  private int largestBytes = 1;
 
   public TaskReader(Function<String, Zone> zones, Duration timeout) {
     this.zones = zones;
@@ -49,7 +56,7 @@ public final class TaskReader {
 
   /** Hands over the task, or nothing if the zone has none with that id. */
   public void read(String zone, String id, Consumer<Optional<TaskInfo>> then) {
-    add(zone, it -> it.task(id), answer -> then.accept(awaitTask(answer)));
+    add(zone, it -> it.task(id), answer -> then.accept(noteSize(awaitTask(answer))));
   }
 
   /** Hands over the answer to any other read. */
@@ -81,9 +88,17 @@ public final class TaskReader {
           CompletableFuture<T> answer = read.apply(zones.apply(zone)).deadline(timeout).start();
           return () -> then.accept(answer);
         });
-    while (!isHandingOver && hasMoreThan(AT_ONCE - 1)) {
+    while (!isHandingOver && hasMoreThan(atOnce - 1)) {
       advance();
     }
+  }
+
+  /** Each answer admits one more read, so their number doubles with each round trip. */
+  private Optional<TaskInfo> noteSize(Optional<TaskInfo> task) {
+    largestBytes = Math.max(largestBytes, task.map(TaskInfo::getSerializedSize).orElse(0));
+    atOnce =
+        Math.clamp(Math.min(atOnce + 1, BYTES_AT_ONCE / largestBytes), FEWEST_AT_ONCE, MOST_AT_ONCE);
+    return task;
   }
 
   private boolean hasMoreThan(int reads) {
@@ -91,7 +106,7 @@ public final class TaskReader {
   }
 
   private void advance() {
-    if (!unasked.isEmpty() && underWay.size() < AT_ONCE) {
+    if (!unasked.isEmpty() && underWay.size() < atOnce) {
       underWay.add(unasked.remove().get());
       return;
     }

@@ -1,5 +1,6 @@
 package io.viewq.bench.wide;
 
+import io.viewq.protocol.wire.QueueInfo;
 import io.viewq.client.Session;
 import io.viewq.client.ViewqClient;
 import io.viewq.protocol.Limits;
@@ -24,7 +25,9 @@ final class BulkLoad {
 
   enum Way {
     JAVA,
-    IMPORT
+    IMPORT,
+    /** An import in which every second task waits for the one before. */
+    STEPS
   }
 
   private interface Loading {
@@ -46,8 +49,8 @@ final class BulkLoad {
   String run(Way way) throws IOException, InterruptedException {
     return switch (way) {
       case JAVA -> time(this::send);
-      case IMPORT -> {
-        Path file = writeFile();
+      case IMPORT, STEPS -> {
+        Path file = writeFile(way == Way.STEPS);
         try {
           yield time(
               () ->
@@ -68,8 +71,8 @@ final class BulkLoad {
     double seconds = (double) (System.nanoTime() - startNanos) / 1e9;
     Duration cpu = site.cluster().usage().cpu().minus(cpuBefore);
     for (int zone = 0; zone < ZONES; zone++) {
-      long ready = site.client().zone(nameOf(zone)).queue(queue).run().getReady();
-      WrongAnswer.unless(ready == tasksPerZone, "every task is there once");
+      QueueInfo counts = site.client().zone(nameOf(zone)).queue(queue).run();
+      WrongAnswer.unless(counts.getReady() + counts.getBlocked() == tasksPerZone, "every task is there once");
     }
     double tasks = (double) tasksPerZone * ZONES;
     return String.format(
@@ -108,7 +111,7 @@ final class BulkLoad {
     }
   }
 
-  private Path writeFile() throws IOException {
+  private Path writeFile(boolean hasSteps) throws IOException {
     Path file = site.cluster().directory().resolve(queue + ".jsonl");
     try (Writer out = Files.newBufferedWriter(file)) {
       for (int number = 0; number < tasksPerZone; number++) {
@@ -121,7 +124,12 @@ final class BulkLoad {
                   + queue
                   + "\",\"id\":\""
                   + task.getId());
-          out.write("\",\"payload\":" + task.getPayload().toStringUtf8() + "}\n");
+          if (hasSteps && number % 2 == 1) {
+            out.write("\",\"after\":[\"" + idOf(number - 1) + "\"]");
+          } else {
+            out.write('"');
+          }
+          out.write(",\"payload\":" + task.getPayload().toStringUtf8() + "}\n");
         }
       }
     }
@@ -133,7 +141,11 @@ final class BulkLoad {
   }
 
   private NewTask task(int number) {
-    return Plot.task().setId(queue + "-" + number).build();
+    return Plot.task().setId(idOf(number)).build();
+  }
+
+  private String idOf(int number) {
+    return queue + "-" + number;
   }
 
   private static String nameOf(int zone) {
