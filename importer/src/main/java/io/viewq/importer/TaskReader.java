@@ -97,7 +97,8 @@ public final class TaskReader {
   private Optional<TaskInfo> noteSize(Optional<TaskInfo> task) {
     largestBytes = Math.max(largestBytes, task.map(TaskInfo::getSerializedSize).orElse(0));
     atOnce =
-        Math.clamp(Math.min(atOnce + 1, BYTES_AT_ONCE / largestBytes), FEWEST_AT_ONCE, MOST_AT_ONCE);
+        Math.clamp(
+            Math.min(atOnce + 1, BYTES_AT_ONCE / largestBytes), FEWEST_AT_ONCE, MOST_AT_ONCE);
     return task;
   }
 

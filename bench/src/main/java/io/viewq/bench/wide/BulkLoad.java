@@ -1,10 +1,10 @@
 package io.viewq.bench.wide;
 
-import io.viewq.protocol.wire.QueueInfo;
 import io.viewq.client.Session;
 import io.viewq.client.ViewqClient;
 import io.viewq.protocol.Limits;
 import io.viewq.protocol.wire.NewTask;
+import io.viewq.protocol.wire.QueueInfo;
 import java.io.IOException;
 import java.io.Writer;
 import java.nio.channels.FileChannel;
@@ -72,7 +72,8 @@ final class BulkLoad {
     Duration cpu = site.cluster().usage().cpu().minus(cpuBefore);
     for (int zone = 0; zone < ZONES; zone++) {
       QueueInfo counts = site.client().zone(nameOf(zone)).queue(queue).run();
-      WrongAnswer.unless(counts.getReady() + counts.getBlocked() == tasksPerZone, "every task is there once");
+      WrongAnswer.unless(
+          counts.getReady() + counts.getBlocked() == tasksPerZone, "every task is there once");
     }
     double tasks = (double) tasksPerZone * ZONES;
     return String.format(
