@@ -38,6 +38,7 @@ class PromoteTest extends InProcessClusterScenario {
     awaitCopied();
     cluster.crash(2);
 
+    assertThat(cluster.viewq("recover --yes").out()).contains("viewq standby promote wh01");
     assertThat(succeed(cluster.viewq("standby promote wh01 --dry-run")).out())
         .contains("n3", "Nothing was changed");
     assertThat(Fences.of(cluster.mapAt(1), "wh01")).isEmpty();
@@ -57,6 +58,13 @@ class PromoteTest extends InProcessClusterScenario {
 
     succeed(cluster.viewq("resume --site=wh01 --old-nodes-stopped"));
     assertThat(isQuarantined(3)).isFalse();
+
+    String replace = "cluster replace-site wh01 --yes " + cluster.address(4);
+    assertThat(succeed(cluster.viewq(replace)).out())
+        .contains("n4")
+        .doesNotContain("viewq restore");
+    assertThat(succeed(cluster.viewq(replace)).out()).as("a repeat").doesNotContain("n5");
+    assertThat(cluster.readyIn("wh01-a", 3)).isOne();
   }
 
   @Test

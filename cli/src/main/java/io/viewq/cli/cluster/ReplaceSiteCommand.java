@@ -7,9 +7,11 @@ import io.viewq.admin.nodes.Health;
 import io.viewq.admin.text.Terminal;
 import io.viewq.cli.options.NotEmpty;
 import io.viewq.cluster.config.Address;
+import io.viewq.cluster.topology.Fences;
 import io.viewq.cluster.topology.MapChange;
 import io.viewq.cluster.topology.MapPage;
 import io.viewq.cluster.topology.Member;
+import io.viewq.cluster.topology.Placement;
 import io.viewq.cluster.topology.Standbys;
 import io.viewq.cluster.topology.Topology;
 import io.viewq.group.NodeId;
@@ -81,8 +83,25 @@ final class ReplaceSiteCommand extends ArrivalCommands.ArrivalCommand {
     List<Address> known =
         present.stream().flatMap(it -> before.find(it).stream()).map(Member::address).toList();
     return Set.copyOf(known).equals(Set.copyOf(addresses()))
-        && before.groups().stream()
-            .anyMatch(it -> it.owesEra() && present.containsAll(it.replicas()));
+        && (servesElsewhere()
+            ? Fences.of(before, site).stream()
+                    .flatMap(it -> it.nodes().stream())
+                    .noneMatch(present::contains)
+                && areNew(present)
+            : before.groups().stream()
+                .anyMatch(it -> it.owesEra() && present.containsAll(it.replicas())));
+  }
+
+  private boolean servesElsewhere() {
+    return before.site(site).filter(it -> !it.place().equals(site)).isPresent();
+  }
+
+  /** Whether they have come since the site's promotion, or have yet to start. */
+  private boolean areNew(List<NodeId> present) {
+    return Fences.keepsOldData(before, site)
+        || present.stream()
+            .flatMap(it -> before.find(it).stream())
+            .anyMatch(it -> it.state() == Member.State.JOINING);
   }
 
   @Override
@@ -111,6 +130,10 @@ final class ReplaceSiteCommand extends ArrivalCommands.ArrivalCommand {
   }
 
   private String risk(Topology plan) {
+    if (SiteLoss.reseatedGroups(before, plan).isEmpty()) {
+      return "No group loses its majority. 'viewq standby gap' can no longer read what the old nodes of %s have."
+          .formatted(site);
+    }
     return """
       Groups %s are taken from their nodes for good, with all that no backup or other site holds.
       Make sure first that %s is destroyed or stopped, and not just cut off: it would go on giving
@@ -120,7 +143,7 @@ final class ReplaceSiteCommand extends ArrivalCommands.ArrivalCommand {
         + Standbys.of(before, site)
             .map(
                 it ->
-                    "%nIts standby at %s will follow the new history, and set aside what that lacks. Back it up first."
+                    "%nIts standby at %s will follow the new history, and set aside what that lacks. To go on from the standby, run 'viewq standby promote' first."
                         .formatted(it.host()))
             .orElse("");
   }
@@ -142,6 +165,10 @@ final class ReplaceSiteCommand extends ArrivalCommands.ArrivalCommand {
 
   @Override
   void printNextSteps(PrintWriter out, MapPage made) {
+    if (made.map().groups().stream().noneMatch(Placement::owesEra)) {
+      super.printNextSteps(out, made);
+      return;
+    }
     out.println("Fill each new node and then start it, on its own host:");
     for (Address address : addresses()) {
       out.printf(

@@ -105,8 +105,7 @@ record SiteChanges(ClusterConfig cluster, Editor editor) {
             .filter(member -> member.state() == State.LEAVING)
             .map(Member::node)
             .toList();
-    return new Reseating(
-            site, map.site(site).orElseThrow().place(), lost, heirs, cluster.replicas())
+    return new Reseating(site, /* place= */ site, lost, heirs, cluster.replicas())
         .apply(map, map.dataGroups().filter(isAbandoned).boxed().toList());
   }
 

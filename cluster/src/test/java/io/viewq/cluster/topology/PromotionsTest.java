@@ -190,6 +190,23 @@ class PromotionsTest {
     assertThat(Standbys.groupsKeptBy(cluster.map, new NodeId(1))).containsExactly(2, 3);
   }
 
+  @Test
+  void aMapFromOutsideMayFenceOnlyGroupsThatItHas() {
+    Topology map = cluster.make(promote("h")).map;
+    Fence wild =
+        new Fence(
+            1,
+            "a",
+            true,
+            Fence.State.UNFENCED,
+            List.of(new Fence.Group(-1, 1, nodes(1), 0, 0)),
+            List.of());
+
+    assertRefused(
+        new MapChange.Remind(map.with(map.site("a").orElseThrow().withFences(List.of(wild)))),
+        "does not fit");
+  }
+
   private void recover(int group, long era) {
     cluster.make(
         new MapChange.Moved(

@@ -10,13 +10,13 @@ import io.viewq.cluster.topology.MapChange;
 import io.viewq.cluster.topology.Site;
 import io.viewq.cluster.topology.Standbys;
 import io.viewq.cluster.topology.Topology;
+import io.viewq.group.NodeId;
 import io.viewq.group.flush.Consent;
 import io.viewq.simulator.cluster.Node;
 import io.viewq.simulator.core.Dice;
 import io.viewq.simulator.core.World;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.Stream;
 
 /**
  * A site with a standby is lost or cut off while zones move, split or switch. The operator promotes
@@ -119,13 +119,15 @@ public final class PromotionRun {
   /** Cuts the power of a new seat while it makes replicas of its copies. */
   private void strikeDuringHandover(Fence fence) {
     List<Node> heirs = story.machinesAt(fence.place().equals(SITE) ? HOST : SITE);
+    List<NodeId> lost = story.machinesAt(fence.place()).stream().map(Node::name).toList();
     for (int strikes = dice.chance(0.4) ? dice.between(1, 3) : 0; strikes > 0; strikes--) {
       machines.runFor(dice.spread(1, 300));
       Node heir = dice.pick(heirs);
-      // While a site is away, a power cut would leave the shared groups with one voter of three.
+      // A power cut would leave a group that has a seat at the lost site with one voter of three.
       Topology map = operator.map();
-      if (Stream.of(0, map.directory())
-          .anyMatch(it -> map.group(it).assignment().names(heir.name()))) {
+      if (map.groupsOf(heir.name()).stream()
+          .flatMap(it -> map.replicasOf(it).stream())
+          .anyMatch(lost::contains)) {
         heir.crash();
       } else {
         heir.reboot();

@@ -1,0 +1,62 @@
+# A promotion, and its fence
+
+Topic: Backups, founding and recovery
+
+A standby's copies could only be backed up and restored, which took as long as the data is large. Now `standby promote` makes them serve where they are. A site works while it is cut off, so nothing can stop the old side, and the design is about living with that: the new side sends no robot until a person says so, and the old side stops, and keeps its data, as soon as it hears. [The manual](../../docs/operating/losing-a-site.md) has the steps.
+
+## One act
+
+A promotion is the [reseating](backups-by-site.md) of a site's restore, onto the keepers, and then the [usual recovery](one-rule-for-a-new-era.md). A copy already handed its store to a replica when its node got a seat. So no flush, view or rule of the state machine was added, and `recover` can finish a promotion whose command was killed. `remove-site --discard` and `promote` share one loop (`ReseatedGroups`).
+
+| option | why not |
+|---|---|
+| The map holds the consent, and the nodes recover by themselves | A keeper that comes late may have the best copy. The command can wait for every seat that runs, and a node cannot tell a slow peer from a dead one |
+| The copy keeps its journal as it becomes a replica | Keepers that differ would be spared a local snapshot. But they draw level within moments of the site's loss, and the handover exists already |
+| The command reports the kept positions | Entries arrive after it has looked, and a repeated command would have none. The new sequencer reports its first view's position to the map |
+
+The new era is at least 3,600 above the old, so that an old side which runs on for days gives no token that the new side has passed. It is the date unless the last era is under an hour old. The price is that an undoing puts tokens an hour ahead of the clock.
+
+## The old side
+
+An old replica becomes a copy, in its own store and journal, and applies **all** of its log. Its last entries may have been acknowledged though only the sequencer knew them to be stable, and that disk may be the one that is gone. The copy notes the last position that was sure, and makes its journal a copy's before it applies more, so no crash leaves a replica with unstable entries in its state.
+
+| option | why not |
+|---|---|
+| Set the data aside, as after a recovery | It doubles the space, leaves the tail unapplied, and an undoing would have to load it again |
+| Let the old replicas go on among themselves, as on a fenced node | They would settle their tail. But timers would go on, and nobody could say that the era had ended |
+| Leave the files, and run nothing | `gap` needs the tail's events, and an idle journal holds the node's log back |
+
+An undoing is the same promotion the other way. It takes back the groups that the first one took, wherever they are by then. The position that it reports is where the two histories parted, and not where the old one ends.
+
+## The confirmation
+
+Each old node tells the directory that it has stopped. A majority of such words is not enough: one node can confirm, lose its disk, and be seated in the old era again before the next confirms. So the map notes the version that first had each word, and a node repeats its word, from the same process, once it has seen the others'. That shows one moment at which all had stopped.
+
+A group that was moving may since have seated its recruit and released any one seat. It can take no further step without the map. So the rule is that too few of seats and recruit are left for a majority of the smallest roster, which is three of four, or two of three.
+
+Destroyed nodes confirm nothing, and neither do removed ones, whose links are refused. For those an admin vouches. `replace-site` and `remove-site --discard` get the same record, which closed a hole: `revoke` exited with 0 while a replaced site that was cut off still took the token.
+
+## A later era's clients
+
+A robot that has been to the new side and then reaches the old would get 410, open a session there, and be sent to a pallet. The first idea was 503 for any session, generation or cursor from a later era. But a cluster that was made anew has era 0, and its robots' stored generations would be refused for ever. So the node asks the directory, and gives 503 only until that has answered. Only groups with a standby pay for the look at each request.
+
+## What the tests found
+
+The first 61 seeds passed, and the first version had these faults all the same:
+
+| what happened | cause | found by |
+|---|---|---|
+| A child whose split lay in the gap started empty, and the command advised `--start-empty` | The check that its parent's copy was yet to be handed over went by the map before | 1 of 640 seeds, and real nodes. It showed only after an undoing, since the checker believed the kept position. It now also demands what the standby had |
+| A split's child would not have been fenced after an earlier recovery | Its epochs are in its parent's era, and its lineup in era 0 | Reading the trace of a checker's false alarm, which had made the same mistake |
+| An undoing left a zone that had been leaving the site | The standby no longer covered it | 2 of 701 seeds |
+| A keeper that had restarted within 10 s of its first copy was said to have none | It had not yet saved when it was complete. A copy is a prefix all the same | Real nodes |
+
+## Not closed
+
+- A feed's reader that is behind the gap is not told that there was one. Only one that has passed its start gets 410.
+- With three sites, the directory has two replicas left after one is lost. If one of those then loses power, no promotion is granted until the site returns or the directory is recovered.
+- A directory that has forgotten a promotion takes it back only if it knows all its nodes and groups. Otherwise the later era still wins, but the fence is gone, and old data is set aside.
+- `recover` only points to the standby. It cannot choose between a copy and the site's own disks.
+- A copy that has never caught up counts as a copy. The table then has no time for it.
+
+**Tests.** `PromotionsTest` has the map's rules, `PromotionScenariosTest` the histories, with seven planted bugs, and `PromoteTest` the commands on real nodes.
