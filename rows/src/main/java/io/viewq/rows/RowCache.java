@@ -57,7 +57,7 @@ public final class RowCache {
 
   long packedBytes;
 
-  /** What has been {@linkplain Rows#createAway created away} since the last write-back. */
+  /** What has been {@linkplain Rows#putAway put away} since the last write-back. */
   long awayBytes;
 
   private final List<Rows<?>> kinds = new ArrayList<>();

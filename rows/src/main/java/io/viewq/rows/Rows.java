@@ -194,14 +194,18 @@ public final class Rows<V> {
 
   /** Like {@link #put}, for a large row that is unlikely to be read: it leaves once written. */
   public void putAway(Key key, V row) {
-    set(key, row, true, cache.dirty).isCold = true;
+    setAway(key, row, true);
   }
 
   /** Like {@link #putAway}, for a row that the caller knows not to exist. */
   public void createAway(Key key, V row) {
-    Slot slot = set(key, row, false, cache.dirty);
-    slot.isCold = true;
-    cache.awayBytes += slot.weight;
+    setAway(key, row, false);
+  }
+
+  private void setAway(Key key, V row, boolean storedIfUncached) {
+    long bytesBefore = cache.dirty.bytes;
+    set(key, row, storedIfUncached, cache.dirty).isCold = true;
+    cache.awayBytes += cache.dirty.bytes - bytesBefore;
   }
 
   /**
@@ -465,6 +469,9 @@ public final class Rows<V> {
   }
 
   private @Nullable Slot search(Key key) {
+    if (slots.isEmpty()) {
+      return null;
+    }
     Slot slot = slots.get(key.bytes(), key.length(), slots.hashOf(key.bytes(), key.length()));
     if (slot != null) {
       slot.beRememberedBy(key);

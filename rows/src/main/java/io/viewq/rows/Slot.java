@@ -68,7 +68,7 @@ public abstract class Slot {
 
   /** Reads a field in each line of memory that using the row will need: see {@link Rows#touch}. */
   protected long touch() {
-    return (long) hash + keyBytes.length;
+    return (long) hash + keyBytes[keyBytes.length - 1];
   }
 
   /**

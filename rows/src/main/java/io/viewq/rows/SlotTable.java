@@ -22,6 +22,10 @@ final class SlotTable {
 
   private int size;
 
+  boolean isEmpty() {
+    return size == 0;
+  }
+
   /** Like the next, takes a key in the first bytes of an array. */
   int hashOf(byte[] key, int length) {
     return Key.hash(seed, key, 0, length) | Integer.MIN_VALUE;
@@ -38,7 +42,7 @@ final class SlotTable {
     return null;
   }
 
-  /** See {@link Rows#touch}. It looks no further than one cell past each hash's first. */
+  /** See {@link Rows#touch}. */
   long touch(int[] sought, int count) {
     long sum = 0;
     int mask = hashes.length - 1;
@@ -46,8 +50,11 @@ final class SlotTable {
       sum += hashes[sought[i] & mask] + (slots[sought[i] & mask] == null ? 0 : 1);
     }
     for (int i = 0; i < count; i++) {
-      int first = sought[i] & mask;
-      Slot slot = slots[hashes[first] == sought[i] ? first : (first + 1) & mask];
+      int cell = sought[i] & mask;
+      while (hashes[cell] != sought[i] && hashes[cell] != FREE) {
+        cell = (cell + 1) & mask;
+      }
+      Slot slot = slots[cell];
       sum += slot == null ? 0 : slot.touch() + hashOf(slot.previous) + hashOf(slot.next);
     }
     return sum;

@@ -23,8 +23,10 @@ final class SegmentRows {
   /** Sizes fall by half or more, so all such segments' filters take under a tenth of the cache. */
   private static final int CACHE_BYTES_PER_KEPT_FILTER = 128 << 10;
 
-  /** The pages of so small a segment stay cached, since one of the next write-backs merges them. */
-  private static final int MOST_CACHED_PARTS = 2;
+  /**
+   * A small segment is soon merged, so its pages stay cached. They take under an eighth of that.
+   */
+  private static final int CACHE_BYTES_PER_CACHED_PART = 512 << 10;
 
   /** Lists for the part that is being written. Making them anew was a tenth of all allocation. */
   private record Lists(Entries part, Entries newer) {}
@@ -158,7 +160,7 @@ final class SegmentRows {
         end++;
       }
       Key key = key(segment, PAGE, page);
-      if (segment.parts() <= MOST_CACHED_PARTS) {
+      if (segment.parts() <= Math.ceilDiv(cache.capacityBytes(), CACHE_BYTES_PER_CACHED_PART)) {
         rows.create(key, Page.encode(sorted, start, end));
       } else {
         rows.createAway(key, Page.encode(sorted, start, end));

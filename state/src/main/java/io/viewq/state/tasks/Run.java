@@ -237,8 +237,10 @@ final class Run extends Slot {
   private long matching(long among, Name name, boolean isLock) {
     byte[] utf8 = name.utf8();
     long found = 0;
+    RowReader in = new RowReader(stored.array(), 0, stored.size());
+    index();
     for (long left = among; left != 0; left &= left - 1) {
-      RowReader in = reader(Long.numberOfTrailingZeros(left));
+      in.seek((int) slots[Long.numberOfTrailingZeros(left) * FIELDS + ID_AT]);
       if (isLock) {
         in.skipText();
       }
