@@ -68,6 +68,7 @@ Start with [the flush](decisions/flush-and-primary-partition.md), [operation IDs
 - [Carrying busy rows across checkpoints](decisions/carried-rows.md)
 - [Checking a write from its frame](decisions/checking-frames.md)
 - [Client connections: flow control and the way back for replies](decisions/client-connections.md)
+- [Events stay bytes until they leave the node](decisions/events-as-bytes.md)
 - [Fewer bytes for the disk](decisions/fewer-bytes.md)
 - [Huge pages for ZGC's heap](decisions/huge-pages.md)
 - [One heap for all groups](decisions/memory.md)
@@ -192,6 +193,7 @@ Start with [the flush](decisions/flush-and-primary-partition.md), [operation IDs
 - [A deep backlog, measured](measurements/deep-backlog.md)
 - [A standby behind a poor uplink](measurements/measured-standby.md)
 - [A thousand machines, with time to spare](measurements/a-thousand-machines.md)
+- [Every verb and bulk loads beside 0.4.0](measurements/every-verb-beside-0.4.md)
 - [Failovers, stampedes and overload, as measured before 0.2.0](measurements/measured-failover.md)
 - [Five real machines, with a deep backlog](measurements/five-machines.md)
 - [Large clusters, as measured before 0.2.0](measurements/measured-scale.md)

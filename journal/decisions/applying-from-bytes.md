@@ -78,7 +78,7 @@ CPU nanoseconds for an event of the warehouse's shape, in pages of 1,000, as the
 | Jackson's own buffer | 710 | 360 | 490 |
 
 That is 1.25 times as fast over HTTP and 1.1 natively. The aim was 1.5. A quarter of a page's time is Protobuf's `getSerializedSize`, and a fifth is reading and unpacking blocks.
-Eight bounds on memory use that size, so I did not replace it with an estimate. Going further needs events that stay bytes until the client's thread, also while a feed merges groups.
+Eight bounds on memory use that size, so I did not replace it with an estimate. Going further needed [events that stay bytes](events-as-bytes.md) until the client's thread, also while a feed merges groups.
 
 ## What did not work, or was left
 

@@ -49,3 +49,24 @@ A response's JSON is made from the reply's objects, which are parsed from the st
 
 To save time, 0.4.0 and the new build once ran the warehouse load over HTTP at the same moment, on 16 cores each. That overloaded the machine: median claims took 50 to 180 ms.
 The nodes took 348 µs an operation in both of 0.4.0's runs, and 314 and 324 in the new build's, whose client threads took no less than before. So it says little, except that the gain under such contention is small.
+
+## How much is HTTP's own
+
+The aim for 0.5.0 was 0.6 of 0.4.0's CPU. With `./viewq bench --load warehouse --http --devices 10000 --backlog 300000 --rate 30000`, five nodes took 482 µs an operation in 0.4.0, and 442 with the new engine: **0.92**.
+That is one pair, on 32 cores of which the host took about two. A node's apply threads fell from 1.01 to 0.81 cores. Its ordering thread stayed at 0.75, and its client threads at 0.67.
+
+In a profile of five nodes on a busy machine, with paced reading of sockets, the client threads had 28% of all CPU. The floors are estimates.
+
+| part | % of those threads | % of all | floor, % of all |
+|---|---|---|---|
+| `send`, `recv` and `epoll_wait` | 32 | 9 | 8: two calls a request |
+| Sleeping, and waking other threads | 17 | 4.7 | |
+| TLS | 9 | 2.5 | 1.5 |
+| Checking the write, and handing it over | 7 | 1.9 | The native port pays this too |
+| Result to JSON, and the response's head | 9.5 | 2.6 | 1 |
+| JSON to command | 5.5 | 1.5 | 0.7 |
+| Routing, headers and the token | 5 | 1.4 | 0.5 |
+| Decoding HTTP | 4.3 | 1.2 | 0.5 |
+
+The last four rows are HTTP's own, and come to under 7% of a node. At no cost at all they would take 0.92 to 0.86, and at their floors to 0.88, for a parser and a second description of each reply. None was built.
+The aim needs 150 µs less, which is more than the client threads take in all. It can come only with cheaper ordering, applying and system calls.
