@@ -17,6 +17,9 @@ public final class NamedEra {
   public static long in(ValidRequest valid, long position) {
     return switch (valid.kind()) {
       case WRITE, RESOLVE -> ofSession(SessionNames.numberIn(valid.session()), position);
+      case GET_OPERATION ->
+          ofSession(
+              SessionNames.numberIn(valid.request().getGetOperation().getSession()), position);
       case OPEN_SESSION -> ofSession(valid.request().getOpenSession().getReplaces(), position);
       case READ_EVENTS -> {
         EventCursor.InGroup cursor =

@@ -16,7 +16,8 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** How much of each group a site's last promotion has kept. It is also what --json prints. */
-record KeptPositions(String site, String servesAt, Fence.State fence, List<Group> groups) {
+record KeptPositions(
+    String site, String servesAt, String takenFrom, Fence.State fence, List<Group> groups) {
   /**
    * One group.
    *
@@ -41,6 +42,7 @@ record KeptPositions(String site, String servesAt, Fence.State fence, List<Group
     return new KeptPositions(
         site,
         map.site(site).orElseThrow().place(),
+        fence.place(),
         Fences.isUnfenced(map, site) ? Fence.State.UNFENCED : fence.state(),
         fence.groups().stream()
             .map(
@@ -76,6 +78,6 @@ record KeptPositions(String site, String servesAt, Fence.State fence, List<Group
           .forEach((zone, held) -> table.row(zone, group.group(), position, time, held));
     }
     table.print(out);
-    out.println("Anything after these positions is missing.");
+    out.printf("What was done at %s after these positions is missing.%n", takenFrom);
   }
 }

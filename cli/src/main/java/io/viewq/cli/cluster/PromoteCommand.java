@@ -15,6 +15,7 @@ import io.viewq.cluster.topology.Promotions;
 import io.viewq.cluster.topology.Proposal;
 import io.viewq.cluster.topology.Standby;
 import io.viewq.cluster.topology.Topology;
+import io.viewq.protocol.wire.QueueInfo;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Duration;
@@ -124,8 +125,10 @@ final class PromoteCommand extends DirectoryCommand {
               .recover(() -> cluster.reach(output), output.progress()));
     }
     Topology map = dryRun ? promoted : awaitPositions(directory);
-    KeptPositions kept = KeptPositions.of(map, site, queuesIn(map).queues());
-    output.print(kept, out -> print(kept, out));
+    List<QueueInfo> queues = queuesIn(map).queues();
+    KeptPositions kept = KeptPositions.of(map, site, queues);
+    boolean isQuarantined = !owing.isEmpty() || queues.stream().anyMatch(QueueInfo::getQuarantined);
+    output.print(kept, out -> print(kept, isQuarantined, out));
   }
 
   private void requireAllServe(ReseatedGroups.Left left) {
@@ -181,7 +184,7 @@ final class PromoteCommand extends DirectoryCommand {
     }
   }
 
-  private void print(KeptPositions kept, PrintWriter out) {
+  private void print(KeptPositions kept, boolean isQuarantined, PrintWriter out) {
     kept.print(out);
     out.printf("%s serves at %s. ", site, kept.servesAt());
     out.println(
@@ -190,6 +193,9 @@ final class PromoteCommand extends DirectoryCommand {
           case VOUCHED -> "An operator has said that its old nodes are stopped.";
           case CONFIRMED -> "Its old nodes are fenced.";
         });
+    if (!isQuarantined) {
+      return;
+    }
     out.printf(
         "No task is given out before 'viewq resume --site %s%s'. Check the floor first, with 'viewq standby gap %1$s'.%n",
         site, kept.fence() == Fence.State.UNFENCED ? " --old-nodes-stopped" : "");
