@@ -106,13 +106,13 @@ Start with [the flush](decisions/flush-and-primary-partition.md), [operation IDs
 - [How tasks are stored](decisions/task-storage.md)
 - [One meaning for each log entry](decisions/one-meaning-for-each-entry.md)
 - [Pages of held tasks follow their tokens](decisions/listing-of-moving-leases.md)
-- [Reading and writing less in a deep backlog](decisions/deep-backlog-reads.md)
 - [Replicated jobs, and forgotten queues](decisions/jobs.md)
 - [Requeues wait for the holders that asked in time](decisions/holders-that-wait.md)
 - [Restarts](decisions/restarts.md)
 - [Runs](decisions/runs.md)
 - [Storage: one shared log and one RocksDB](decisions/storage.md)
 - [Tasks that wait for other tasks](decisions/steps.md)
+- [The cost of a deep backlog](decisions/deep-backlog-reads.md)
 - [The second day](decisions/second-day.md)
 - [Turns during a job](decisions/turns-during-jobs.md)
 - [Walks that grew with the state](decisions/walks-that-grow-with-the-state.md)

@@ -93,4 +93,4 @@ On one zone whose state fits the cache, 0.4.0 still takes 2.0 µs and this build
 On the warehouse load, the store's threads and the collector take a third of a follower. Cancels and updates by id are one operation in fifty, and a seventh of the apply thread: each reads a block, at about 60 µs. Write-backs are a twelfth.
 A state machine that cost nothing else would therefore leave about 0.4 of the former time, which is why the core was not rewritten.
 
-In a deep backlog, asking RocksDB for tasks and locks that have no row took 3% of a node. A filter of the uncached keys would spare that, but a start would have to scan them all to fill it.
+In a deep backlog, asking RocksDB for tasks and locks that have no row took 3% of a node. A filter of the uncached keys would spare that, but a start would have to scan them all to fill it. [A later one](deep-backlog-reads.md) is filled in the background.
