@@ -51,6 +51,7 @@ class Cluster:
         self._scratch = tempfile.TemporaryDirectory(prefix="viewq-")
         self._processes: dict[str, subprocess.Popen[bytes]] = {}
         self.directory = Path(self._scratch.name) / "site"
+        self.node_options: dict[str, list[str | Path]] = {}
         self.ca = self.directory / "ca.pem" if "--secure" in options else None
         first = free_ports(size * _PORTS_PER_NODE)
         self.addresses = {
@@ -134,7 +135,7 @@ class Cluster:
     def _launch(self, node: str) -> None:
         with (self.directory / f"{node}.log").open("ab") as log:
             self._processes[node] = subprocess.Popen(
-                [ROOT / "viewq", "node", self.directory / node],
+                [ROOT / "viewq", "node", self.directory / node, *self.node_options.get(node, [])],
                 env={**os.environ, "VIEWQ_JAVA_OPTS": "-Xmx512m", "VIEWQ_WARM_UP_AFTER": "never"},
                 stderr=log,
             )

@@ -45,6 +45,7 @@ class OpenApiTest(unittest.TestCase):
         given = {"zone": self.zone, **given} if "{zone}" in operation.path else given
         path = re.sub(r"{(\w+)}", lambda at: quote(str(given.pop(at[1], 0))), operation.path)
         needs_id = any(p["in"] == "header" and p.get("required") for p in operation.parameters)
+        needs_id |= name == "enqueue" and not given.pop("is_sessionless", False)
         key = key or (f"{self.session}:{next(SEQS)}" if needs_id else "")
         if self.cluster.ca:
             token = (self.cluster.directory / "admin.token").read_text().strip()
@@ -219,6 +220,10 @@ class OpenApiTest(unittest.TestCase):
         self.assertEqual(self.call("getTask", id="wave-3")["tag"], "wave")
 
     def tour_steps(self) -> None:
+        hook = {"queue": "hooks", "tasks": [{"id": "hook", "payload": 1}]}
+        for is_new in True, False:
+            (added,) = self.call("enqueue", hook, is_sessionless=True)["tasks"]
+            self.assertEqual(added["created"], is_new)
         pack = {"id": "pack", "payload": 1, "after": ["pick"]}
         refusal = self.call("enqueue", {"queue": "job", "tasks": [pack]})["error"]
         self.assertEqual((refusal["code"], refusal["task"]), ("task_not_found", "pick"))
@@ -240,6 +245,8 @@ class OpenApiTest(unittest.TestCase):
         self.assertEqual(task["waiting_for"], ["pack", "pick"])
 
     def tour_locks(self) -> None:
+        self.call("configure", {"queue": "aisles", "requeue_grace_ms": 0})
+        self.assertEqual(self.call("getQueue", queue="aisles")["requeue_grace_ms"], 0)
         self.call("configure", {"lock": "aisle", "capacity": 2})
         tasks = [{"id": f"in-{n}", "payload": 1, "locks": [f"bin-{n}", "aisle"]} for n in range(3)]
         self.call("enqueue", {"queue": "aisles", "tasks": tasks})

@@ -128,6 +128,19 @@ class PythonClientTest(unittest.TestCase):
                 self.office.update(task, add_after=["ship"])
             self.assertEqual(caught.exception.cause, cause)
 
+    def test_tasks_with_ids_need_no_session(self) -> None:
+        tasks = NewTask(None, id="a"), NewTask(0, id="b", after=["a"])
+        self.zone.enqueue("q", *tasks)
+
+        again = self.zone.enqueue("q", *tasks)
+
+        self.assertEqual(
+            [(it.created, it.state) for it in again], [(False, "ready"), (False, "blocked")]
+        )
+        with self.assertRaisesRegex(viewq.ViewqError, "every task needs an `id`"):
+            self.zone.enqueue("q", NewTask(0, id="c"), NewTask(0))
+        self.assertEqual(self.zone.queue("q").ready, 1)
+
     def test_a_waiting_claim_is_served_once_an_aisle_opens(self) -> None:
         self.office.set_capacity("aisle", 0)
         self.office.enqueue("q", NewTask(0, id="t", locks=["pallet", "aisle"]))

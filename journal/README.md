@@ -20,6 +20,7 @@ Start with [the flush](decisions/flush-and-primary-partition.md), [operation IDs
 - [A late copy of a request undid what its client had done since](decisions/late-copies.md)
 - [An opening names the session that it replaces](decisions/openings-in-order.md)
 - [Changing what a verb does](decisions/changing-a-verb.md)
+- [Enqueues without a session, and a read-only configuration](decisions/producers-without-ceremony.md)
 - [One rule for a new era](decisions/one-rule-for-a-new-era.md)
 - [Operation IDs and remembered results](decisions/operation-ids.md)
 - [Remembering the earlier steps of an open order](decisions/earlier-steps.md)
@@ -94,6 +95,7 @@ Start with [the flush](decisions/flush-and-primary-partition.md), [operation IDs
 
 ### Tasks and storage
 
+- [A limit on late requeues](decisions/requeue-grace.md)
 - [Adding level 2](decisions/level-2.md)
 - [Backoff, crash loops, a freed lock, and rights to queues](decisions/attempts-claims-and-rights.md)
 - [Blob files](decisions/blob-files.md)
@@ -105,6 +107,7 @@ Start with [the flush](decisions/flush-and-primary-partition.md), [operation IDs
 - [Finding what is held under a name](decisions/search-by-name.md)
 - [How tasks are stored](decisions/task-storage.md)
 - [One meaning for each log entry](decisions/one-meaning-for-each-entry.md)
+- [Orders that change](decisions/changing-orders.md)
 - [Pages of held tasks follow their tokens](decisions/listing-of-moving-leases.md)
 - [Replicated jobs, and forgotten queues](decisions/jobs.md)
 - [Requeues wait for the holders that asked in time](decisions/holders-that-wait.md)

@@ -182,6 +182,7 @@ class Zone(_Wrapper[viewq.Zone]):
         """Like `viewq.Zone.follow_pages`."""
         return self._followed(self._blocking.follow_pages, after, lambda page: [page])
 
+    enqueue = _awaited(viewq.Zone.enqueue)
     resolve = _awaited(viewq.Zone.resolve)
     task = _awaited(viewq.Zone.task)
     history = _awaited(viewq.Zone.history)

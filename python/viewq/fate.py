@@ -86,7 +86,7 @@ def _access_lost(operation_id: str, refusal: AccessError) -> AccessLostError:
 def _doubt_about(operation_id: str) -> str:
     if operation_id:
         return f"Operation {operation_id} may have been applied."
-    return "A session may have been opened, superseding the worker's last."
+    return "A session may have been opened, superseding the worker's last, or the tasks added."
 
 
 def _is_ruled_out(copy: Attempt) -> bool:

@@ -53,6 +53,11 @@ class NewTask:
     locks: list[str] | tuple[str, ...] | None = None
     on_cancelled: OnCancelled | None = None
 
+    def fields(self) -> dict[str, Any]:
+        """Returns it as the HTTP API takes it."""
+        given = {name: value for name, value in vars(self).items() if value is not None}
+        return given | {"payload": self.payload}
+
 
 @dataclass(frozen=True)
 class Enqueued(_Record):
@@ -182,6 +187,7 @@ class Settings(_Record):
     on_overdue: OnOverdue
     backoff_ms: int = field(default=0, kw_only=True)
     max_backoff_ms: int = field(default=3_600_000, kw_only=True)
+    requeue_grace_ms: int | None = field(default=None, kw_only=True)
 
 
 @dataclass(frozen=True)

@@ -37,7 +37,7 @@ class Session:
         self, queue: str, *tasks: NewTask, reopen_cancelled: bool | None = None
     ) -> list[Enqueued]:
         """Adds up to 1,000 tasks in one step. One whose id is taken is not added."""
-        listed = [_given(**vars(task)) | {"payload": task.payload} for task in tasks]
+        listed = [task.fields() for task in tasks]
         body = _given(queue=queue, tasks=listed, reopen_cancelled=reopen_cancelled)
         return [Enqueued.of(task) for task in self._write("enqueue", body)["tasks"]]
 
@@ -186,12 +186,14 @@ class Session:
         on_overdue: OnOverdue | None = None,
         backoff_ms: int | None = None,
         max_backoff_ms: int | None = None,
+        requeue_grace_ms: int | None = None,
     ) -> Settings:
         """Changes the settings that are given, and returns all of them."""
         settings = _given(
             paused=paused, lease_ms=lease_ms, max_attempts=max_attempts, on_overdue=on_overdue
         )
         settings |= _given(backoff_ms=backoff_ms, max_backoff_ms=max_backoff_ms)
+        settings |= _given(requeue_grace_ms=requeue_grace_ms)
         return Settings.of(self._write("configure", {"queue": queue, **settings}))
 
     def set_capacity(self, lock: str, capacity: int) -> None:

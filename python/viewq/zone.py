@@ -10,7 +10,19 @@ from urllib.parse import quote, urlencode
 
 from viewq.fate import outcome_unknown
 from viewq.feed import EventPages, Flattened, ListingPages, events_in, read_page
-from viewq.records import Claim, Event, EventPage, Lock, Outcome, Queue, Tag, Task, Unfinished
+from viewq.records import (
+    Claim,
+    Enqueued,
+    Event,
+    EventPage,
+    Lock,
+    NewTask,
+    Outcome,
+    Queue,
+    Tag,
+    Task,
+    Unfinished,
+)
 from viewq.request import Request
 from viewq.session import Session
 from viewq.transport import Transport
@@ -36,6 +48,15 @@ class Zone:
         return self._open_session(
             worker, str(uuid.uuid4()), self._transport.deadline(), before_send
         )
+
+    def enqueue(self, queue: str, *tasks: NewTask) -> list[Enqueued]:
+        """Adds tasks that all have ids, without a session. A repeat adds nothing.
+
+        The client repeats it too, so a task that it has added itself may come back as not created.
+        """
+        body = {"queue": queue, "tasks": [task.fields() for task in tasks]}
+        answer = self._transport.call(Request(f"{self._path}/enqueue", body, is_change=True))
+        return [Enqueued.of(task) for task in answer["tasks"]]
 
     def _open_session(
         self,

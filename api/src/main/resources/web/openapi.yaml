@@ -106,7 +106,12 @@ paths:
       summary: Add tasks to a queue, all in one step
       parameters:
         - $ref: "#/components/parameters/Zone"
-        - $ref: "#/components/parameters/OperationId"
+        - name: Idempotency-Key
+          in: header
+          description: >-
+            The operation's ID, `SESSION:SEQ`. It may be left out if every task has an `id`, and there is no
+            `reopen_cancelled`. A repeat then adds nothing for as long as the ids are taken.
+          schema: { type: string, pattern: '^"?.+:[0-9]+"?$' }
         - $ref: "#/components/parameters/Payloads"
       requestBody:
         required: true
@@ -480,7 +485,11 @@ paths:
                 on_overdue:
                   description: Whether a task stays with its holder when the lease runs out.
                   enum: [hold, requeue]
+                requeue_grace_ms:
+                  $ref: "#/components/schemas/Delay"
+                  description: How late a lapsed task may be requeued for its holder's sake. The maximum lifts the limit.
               examples:
+                - { queue: forklift, on_overdue: requeue, requeue_grace_ms: 0 }
                 - { lock: aisle-7, capacity: 3 }
                 - { queue: forklift, paused: false, backoff_ms: 0, max_backoff_ms: 9000, max_attempts: 5, on_overdue: hold }
             example: { queue: forklift, lease_ms: 600000 }
@@ -503,6 +512,7 @@ paths:
                   max_backoff_ms: { $ref: "#/components/schemas/Delay" }
                   max_attempts: { type: integer, format: int32, minimum: 1 }
                   on_overdue: { enum: [hold, requeue] }
+                  requeue_grace_ms: { $ref: "#/components/schemas/Delay" }
         default: { $ref: "#/components/responses/Error" }
 
   /v1/zones/{zone}/tasks/{id}:
@@ -1977,6 +1987,7 @@ components:
           format: int32
           minimum: 1
           maximum: 2147483647
+        requeue_grace_ms: { $ref: "#/components/schemas/Delay", description: Absent while there is no limit. }
         on_overdue:
           description: Whether a task stays with its holder when the lease runs out.
           enum: [hold, requeue]

@@ -84,7 +84,7 @@ class SecurePortsTest {
 
   @BeforeEach
   void load() throws IOException {
-    security = NodeSecurity.read(home, NodeFile.read(home));
+    security = NodeSecurity.read(home, home, NodeFile.read(home));
   }
 
   @AfterEach

@@ -14,8 +14,8 @@ import io.viewq.migrate.FrozenRelease;
 import io.viewq.node.DiscardedException;
 import io.viewq.node.NeedsFrozenRelease;
 import io.viewq.node.Node;
+import io.viewq.node.NodePlaces;
 import io.viewq.node.Removal;
-import io.viewq.node.directory.MapSeed;
 import io.viewq.state.levels.LevelException;
 import io.viewq.state.levels.Program;
 import java.io.IOException;
@@ -45,8 +45,15 @@ final class NodeCommand implements Callable<Integer> {
   @Option(
       names = "--data",
       paramLabel = "PATH",
-      description = "Holds the log and the tasks (default: DIR/data). A few records stay in DIR.")
+      description = "Holds the log and the tasks (default: data, in DIR or else in --state).")
   private Optional<Path> data;
+
+  @Option(
+      names = "--state",
+      paramLabel = "PATH",
+      description =
+          "Holds the few records that must outlast the data, so that DIR may be read-only (default: DIR).")
+  private Optional<Path> state;
 
   @Override
   public Integer call() throws InterruptedException {
@@ -87,7 +94,8 @@ final class NodeCommand implements Callable<Integer> {
   }
 
   private Node start() {
-    Path path = data.orElse(directory.resolve("data"));
+    NodePlaces places = places();
+    Path path = places.data();
     try {
       NodeConfig config = NodeFile.read(directory);
       // On loopback, the machine's memory is probably shared with the cluster's other nodes.
@@ -95,12 +103,7 @@ final class NodeCommand implements Callable<Integer> {
       Thread.ofPlatform().daemon().name("heap").start(new HeapKeeper(heapBytes));
       Preload.beginRest(config);
       Preload.groupProtocol();
-      return Node.start(
-          config,
-          new MapSeed(directory, config.cluster().name()),
-          path,
-          Sizing.ofThisMachine(),
-          NodeCommand::crash);
+      return Node.start(config, places, Sizing.ofThisMachine(), NodeCommand::crash);
     } catch (NeedsFrozenRelease e) {
       throw runFrozenRelease(path, String.valueOf(e.getMessage()));
     } catch (ConfigException e) {
@@ -112,6 +115,16 @@ final class NodeCommand implements Callable<Integer> {
           ExitCode.FAILED, "cannot keep data in " + path + ": " + FileErrors.describe(e));
     } catch (IOException e) {
       throw new CommandException(ExitCode.FAILED, String.valueOf(e.getMessage()));
+    }
+  }
+
+  private NodePlaces places() {
+    try {
+      return NodePlaces.of(directory, state, data);
+    } catch (ConfigException e) {
+      throw new CommandException(ExitCode.USAGE, String.valueOf(e.getMessage()));
+    } catch (IOException e) {
+      throw new CommandException(ExitCode.FAILED, FileErrors.describe(e));
     }
   }
 

@@ -18,7 +18,7 @@ import io.viewq.cluster.config.Sizing;
 import io.viewq.cluster.topology.Topology;
 import io.viewq.node.DiscardedException;
 import io.viewq.node.Node;
-import io.viewq.node.directory.MapSeed;
+import io.viewq.node.NodePlaces;
 import io.viewq.storage.identity.MappedWitness;
 import io.viewq.storage.identity.Owner;
 import java.io.IOException;
@@ -90,9 +90,10 @@ final class InProcessCluster implements AutoCloseable {
       Path home = home(number);
       NodeConfig config = NodeFile.read(home);
       owners.add(ownerOf(config));
-      MapSeed seed = new MapSeed(home, config.cluster().name());
       Sizing small = new Sizing(1, 1, 1, new MemoryPlan(32 << 20));
-      nodes.put(number, Node.start(config, seed, data(number), small, failures::add));
+      nodes.put(
+          number,
+          Node.start(config, new NodePlaces(home, home, data(number)), small, failures::add));
     }
   }
 

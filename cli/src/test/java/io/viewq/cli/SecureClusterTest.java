@@ -27,7 +27,7 @@ import io.viewq.cluster.security.TokenGrant;
 import io.viewq.cluster.security.TokenIssuer;
 import io.viewq.group.NodeId;
 import io.viewq.node.Node;
-import io.viewq.node.directory.MapSeed;
+import io.viewq.node.NodePlaces;
 import io.viewq.protocol.Framing;
 import io.viewq.protocol.wire.Claim;
 import io.viewq.protocol.wire.ClaimedTask;
@@ -452,8 +452,7 @@ class SecureClusterTest {
         number,
         Node.start(
             config,
-            new MapSeed(home, config.cluster().name()),
-            home.resolve("data"),
+            new NodePlaces(home, home, home.resolve("data")),
             new Sizing(1, 1, 1, new MemoryPlan(32 << 20)),
             FAILURES::add));
   }

@@ -18,7 +18,7 @@ import io.viewq.cluster.topology.Topology;
 import io.viewq.cluster.topology.TopologyJson;
 import io.viewq.group.NodeId;
 import io.viewq.node.Node;
-import io.viewq.node.directory.MapSeed;
+import io.viewq.node.NodePlaces;
 import io.viewq.storage.identity.MappedWitness;
 import io.viewq.storage.identity.Owner;
 import java.io.IOException;
@@ -118,11 +118,7 @@ abstract class SecureNodesScenario {
       nodes.put(
           number,
           Node.start(
-              config,
-              new MapSeed(home, config.cluster().name()),
-              home.resolve("data"),
-              small,
-              failures::add));
+              config, new NodePlaces(home, home, home.resolve("data")), small, failures::add));
     }
   }
 

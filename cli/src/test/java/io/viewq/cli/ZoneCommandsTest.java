@@ -51,6 +51,11 @@ class ZoneCommandsTest extends CommandTest {
     assertThat(sentBy("claim dock a b --max 3 --lease 2m").getClaim())
         .isEqualTo(
             Claim.newBuilder().addQueues("a").addQueues("b").setMax(3).setLeaseMs(120_000).build());
+    assertThat(sentBy("configure dock q --requeue-grace 2s").getConfigure().getRequeueGraceMs())
+        .isEqualTo(2_000);
+    assertThat(
+            sentBy("configure dock q --requeue-grace unlimited").getConfigure().getRequeueGraceMs())
+        .isEqualTo((1L << 53) - 1);
     assertThat(sentBy("claim dock --task @t").getClaimTask().getTask()).isEqualTo("@t");
     assertThat(sentBy("requeue dock t 7 --priority -1").getRequeue())
         .isEqualTo(Requeue.newBuilder().setTask("t").setToken(7).setPriority(-1).build());

@@ -52,7 +52,7 @@ final class CallFuture<T> extends ResultFuture<T> implements Exchange.Listener {
     this.dueAt = Engine.dueAt(deadline);
     // An abandoned operation must not be applied now, behind those that were started since. Once it
     // is resolved, sending it can only fetch its original result.
-    boolean resolvesFirst = request.hasWrite() && fate.isAbandoned();
+    boolean resolvesFirst = Requests.isOperation(request) && fate.isAbandoned();
     int waitMillis = Requests.waitMillis(request);
     this.waitEndNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(waitMillis);
     // Each copy of a wait from "now" would begin later. An invalid wait is for the node to judge.

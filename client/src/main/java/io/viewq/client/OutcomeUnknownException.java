@@ -1,5 +1,6 @@
 package io.viewq.client;
 
+import io.viewq.protocol.Requests;
 import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.protocol.wire.Request;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +30,9 @@ public final class OutcomeUnknownException extends NoAnswerException {
     if (request.hasOpenSession()) {
       return new OutcomeUnknownException(
           null, code, "a session may have been opened, superseding the worker's last", cause);
+    } else if (request.hasWrite() && !Requests.isOperation(request)) {
+      return new OutcomeUnknownException(
+          null, code, "the tasks may have been added, and it is safe to send them again", cause);
     }
     OperationId id = OperationId.in(request);
     return new OutcomeUnknownException(
@@ -40,7 +44,7 @@ public final class OutcomeUnknownException extends NoAnswerException {
     return reason;
   }
 
-  /** False for the opening of a session, which has no ID. Open another. */
+  /** False for the opening of a session, and for {@link Zone#enqueue}. Call those again. */
   public boolean hasId() {
     return id != null;
   }
@@ -52,7 +56,7 @@ public final class OutcomeUnknownException extends NoAnswerException {
    */
   public OperationId id() {
     if (id == null) {
-      throw new IllegalStateException("the opening of a session has no operation ID", this);
+      throw new IllegalStateException("the call has no operation ID", this);
     }
     return id;
   }

@@ -3,6 +3,8 @@ package io.viewq.client;
 import io.viewq.client.engine.Engine;
 import io.viewq.protocol.LockFields;
 import io.viewq.protocol.wire.ClaimedTask;
+import io.viewq.protocol.wire.Enqueue;
+import io.viewq.protocol.wire.EnqueuedTask;
 import io.viewq.protocol.wire.Event;
 import io.viewq.protocol.wire.EventPage;
 import io.viewq.protocol.wire.GetHistory;
@@ -16,6 +18,7 @@ import io.viewq.protocol.wire.LabelInfo;
 import io.viewq.protocol.wire.ListQueues;
 import io.viewq.protocol.wire.ListTasks;
 import io.viewq.protocol.wire.LockInfo;
+import io.viewq.protocol.wire.NewTask;
 import io.viewq.protocol.wire.OpenSession;
 import io.viewq.protocol.wire.QueueInfo;
 import io.viewq.protocol.wire.ReadEvents;
@@ -27,6 +30,7 @@ import io.viewq.protocol.wire.TagInfo;
 import io.viewq.protocol.wire.TaskInfo;
 import io.viewq.protocol.wire.TaskPage;
 import io.viewq.protocol.wire.TaskState;
+import io.viewq.protocol.wire.Write;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
@@ -112,6 +116,19 @@ public final class Zone {
         : resolved.toBuilder()
             .setOriginal(resolved.getOriginal().toBuilder().addAllRevoked(reply.getRevokedList()))
             .build();
+  }
+
+  /**
+   * Adds tasks that all have IDs, without a session. It is safe to repeat while those stay taken.
+   * The client repeats it too, so a task that it has added itself may come back as not created.
+   */
+  public Call<List<EnqueuedTask>> enqueue(String queue, List<NewTask> tasks) {
+    return call(
+        request()
+            .setWrite(
+                Write.newBuilder()
+                    .setEnqueue(Enqueue.newBuilder().setQueue(queue).addAllTasks(tasks))),
+        reply -> reply.getEnqueued().getTasksList());
   }
 
   /** Reads a task; fails as {@code TASK_NOT_FOUND} if there is none. */

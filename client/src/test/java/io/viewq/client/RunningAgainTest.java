@@ -7,13 +7,18 @@ import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import io.viewq.client.FakeNode.Received;
 import io.viewq.protocol.wire.ClaimedTask;
+import io.viewq.protocol.wire.Enqueued;
+import io.viewq.protocol.wire.EnqueuedTask;
 import io.viewq.protocol.wire.ErrorCode;
+import io.viewq.protocol.wire.NewTask;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
 import io.viewq.protocol.wire.Resolved;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -54,6 +59,33 @@ class RunningAgainTest extends ScriptedTest {
         .extracting(ViewqException::code)
         .isEqualTo(ErrorCode.OPERATION_ABORTED);
     assertThat(decided).isEqualTo(Map.of(1L, false, 2L, true, 3L, true));
+  }
+
+  @Test
+  void anEnqueueWithoutASessionIsSentAgainAndNeverResolved() throws Exception {
+    Call<List<EnqueuedTask>> enqueue =
+        cluster
+            .client()
+            .build()
+            .zone("dock")
+            .enqueue("pick", List.of(NewTask.newBuilder().setId("t").build()));
+    var first = enqueue.start();
+    assertThat(cluster.next().request().getWrite().getSession()).isEmpty();
+    List<Received> resolves = new CopyOnWriteArrayList<>();
+    cluster.script =
+        copy -> {
+          if (copy.request().hasResolve()) {
+            resolves.add(copy);
+          }
+          copy.answer(
+              Reply.newBuilder()
+                  .setEnqueued(
+                      Enqueued.newBuilder().addTasks(EnqueuedTask.newBuilder().setId("t"))));
+        };
+    first.cancel(true);
+
+    assertThat(enqueue.run()).extracting(EnqueuedTask::getId).containsExactly("t");
+    assertThat(resolves).isEmpty();
   }
 
   @Test

@@ -91,7 +91,7 @@ public final class Node implements AutoCloseable {
   /**
    * Recovers the data directory and begins to serve. The node is ready once it has found its peers.
    *
-   * @param seed is in the node's directory, as are its keys
+   * @param places its state is brought up to date first
    * @param failed told, on any thread, of a bug, a broken disk or a {@link Removal}. It must end
    *     the process: to the rest of the cluster that is only a crash, while going on might give a
    *     wrong answer
@@ -99,14 +99,16 @@ public final class Node implements AutoCloseable {
    * @throws NeedsFrozenRelease once all is closed again, if the data is too old for this release
    */
   public static Node start(
-      NodeConfig config, MapSeed seed, Path data, Sizing sizing, Consumer<Throwable> failed)
+      NodeConfig config, NodePlaces places, Sizing sizing, Consumer<Throwable> failed)
       throws IOException {
+    Path data = places.data();
+    places.bringStateUpToDate(config.cluster().name());
     Removal.requireNone(config.self(), data);
-    OldData old = new OldData(config, seed, data, failed);
+    OldData old = new OldData(config, places, failed);
     old.checkLevel();
     Deque<Runnable> closers = new ArrayDeque<>();
     try {
-      return new Node(config, seed, data, old, sizing, failed, closers);
+      return new Node(config, places, old, sizing, failed, closers);
     } catch (IOException | ConfigException | LevelException | NeedsFrozenRelease e) {
       closers.forEach(Runnable::run);
       throw e;
@@ -118,8 +120,7 @@ public final class Node implements AutoCloseable {
 
   private Node(
       NodeConfig config,
-      MapSeed seed,
-      Path data,
+      NodePlaces places,
       OldData old,
       Sizing sizing,
       Consumer<Throwable> failed,
@@ -129,9 +130,10 @@ public final class Node implements AutoCloseable {
     this.closers = closers;
     this.failed = failed;
     Clock clock = new SystemClock();
+    Path data = places.data();
 
     // Loading TLS takes about as long as reading a full log, so a restart does both at once.
-    LoadingSecurity loading = new LoadingSecurity(seed.home(), config);
+    LoadingSecurity loading = new LoadingSecurity(places.home(), places.state(), config);
     closers.push(loading::close);
     if (Files.notExists(data)) {
       var _ = loading.await(); // A first start with unfit keys leaves nothing behind.
@@ -143,7 +145,7 @@ public final class Node implements AutoCloseable {
     Owner owner = new Owner(config.cluster().name(), config.self());
     NodeStorage storage =
         NodeStorage.open(
-            new StorageConfig(data, owner, Sizing.logBytes()).withHome(seed.home()),
+            new StorageConfig(data, owner, Sizing.logBytes()).withHome(places.state()),
             clock,
             ordering,
             failed);
@@ -157,7 +159,8 @@ public final class Node implements AutoCloseable {
     SetAsideWatch setAside = new SetAsideWatch(storage, data);
     NodeSecurity security = loading.await();
 
-    MapCache cache = new MapCache(config, seed, storage.files());
+    MapCache cache =
+        new MapCache(config, new MapSeed(places.state(), config.cluster().name()), storage.files());
     if (cache.get().find(config.self()).isEmpty()) {
       throw new ConfigException(
           config.self() + " has been removed from the cluster. " + Member.ADVICE_IF_REMOVED);
@@ -193,7 +196,7 @@ public final class Node implements AutoCloseable {
     SavedAddresses addresses = new SavedAddresses(AddressBook.SHARED, storage.addressFile(), cache);
     directory.every(SavedAddresses.PERIOD_MILLIS, addresses::update);
     ReportedFoundings founded =
-        new ReportedFoundings(config.self(), readFounded(seed.home(), storage, data), cache);
+        new ReportedFoundings(config.self(), readFounded(places.state(), storage, data), cache);
     directory.watch(_ -> founded.check());
     IoLoop standby = new IoLoop("standby", failed);
     closers.push(standby::close);
@@ -328,7 +331,7 @@ public final class Node implements AutoCloseable {
         .anyMatch(View::founded);
   }
 
-  private FoundingRecord readFounded(Path home, NodeStorage storage, Path data) {
+  private FoundingRecord readFounded(Path state, NodeStorage storage, Path data) {
     ClusterConfig cluster = config.cluster();
     boolean isBlank = storage.directory().standing() == DiskCondition.BLANK;
     boolean hasRows =
@@ -337,7 +340,7 @@ public final class Node implements AutoCloseable {
     // A node that a restore left out must not veto the others. It founds nothing by itself.
     boolean mayHaveServed = cluster.mayHaveServed() && !cluster.isRestored();
     FoundingRecord founded =
-        new FoundingRecord(home, cluster.name(), mayHaveServed, directory::execute);
+        new FoundingRecord(state, cluster.name(), mayHaveServed, directory::execute);
     directory.every(FoundingRecord.RETRY_MILLIS, founded::save);
     if (founded.hasServed() && isBlank) {
       LOG.warn(

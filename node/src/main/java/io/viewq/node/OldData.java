@@ -34,6 +34,7 @@ final class OldData {
   private static final int FROZEN_LEVEL = 2;
 
   private final NodeConfig node;
+  private final Path home;
   private final MapSeed seed;
   private final Path data;
   private final Consumer<Throwable> failed;
@@ -42,10 +43,11 @@ final class OldData {
   /** The cluster is at this level or a higher one. */
   private int level;
 
-  OldData(NodeConfig node, MapSeed seed, Path data, Consumer<Throwable> failed) throws IOException {
+  OldData(NodeConfig node, NodePlaces places, Consumer<Throwable> failed) throws IOException {
     this.node = node;
-    this.seed = seed;
-    this.data = data;
+    this.home = places.home();
+    this.seed = new MapSeed(places.state(), node.cluster().name());
+    this.data = places.data();
     this.failed = failed;
     this.savedMap = readSavedMap(data);
   }
@@ -135,7 +137,7 @@ final class OldData {
   }
 
   private int askPeers() {
-    NodeSecurity security = NodeSecurity.read(seed.home(), node);
+    NodeSecurity security = NodeSecurity.read(home, seed.home(), node);
     try {
       OptionalInt heard =
           LevelPoll.ask(node, bestMap(), security == null ? null : security.tls(), failed);

@@ -12,7 +12,6 @@ import io.viewq.cluster.config.MemoryPlan;
 import io.viewq.cluster.config.NodeConfig;
 import io.viewq.cluster.config.Sizing;
 import io.viewq.group.NodeId;
-import io.viewq.node.directory.MapSeed;
 import io.viewq.protocol.EncodedEvents;
 import io.viewq.protocol.Limits;
 import io.viewq.protocol.Replies;
@@ -61,8 +60,8 @@ final class FullDiskDrain {
     Node node =
         Node.start(
             new NodeConfig(new NodeId(1), cluster),
-            new MapSeed(root.resolve("home"), cluster.name()),
-            root.resolve("small").resolve("data"),
+            new NodePlaces(
+                root.resolve("home"), root.resolve("home"), root.resolve("small").resolve("data")),
             new Sizing(1, 1, 1, new MemoryPlan(128 << 20)),
             SmallDiskTest.Child::halt);
     await("ready", node.backend()::isReady);

@@ -14,7 +14,6 @@ import io.viewq.cluster.config.Sizing;
 import io.viewq.cluster.security.Certificates;
 import io.viewq.cluster.security.NodeSecurity;
 import io.viewq.cluster.security.SecureDirectory;
-import io.viewq.node.directory.MapSeed;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -57,8 +56,7 @@ class LoadingSecurityTest {
     NodeConfig config = NodeFile.read(home);
     return Node.start(
         config,
-        new MapSeed(home, config.cluster().name()),
-        home.resolve("data"),
+        new NodePlaces(home, home, home.resolve("data")),
         new Sizing(1, 1, 1, new MemoryPlan(32 << 20)),
         failures::add);
   }

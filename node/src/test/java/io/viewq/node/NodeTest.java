@@ -916,11 +916,13 @@ class NodeTest {
   }
 
   private void start(NodeConfig config, Path home, Path data) throws IOException {
-    MapSeed seed = new MapSeed(home, cluster.name());
     nodes.put(
         config.self().number(),
         Node.start(
-            config, seed, data, new Sizing(2, 1, 1, new MemoryPlan(32 << 20)), failures::add));
+            config,
+            new NodePlaces(home, home, data),
+            new Sizing(2, 1, 1, new MemoryPlan(32 << 20)),
+            failures::add));
   }
 
   private List<Integer> recover(int node, boolean mayStartEmpty) {

@@ -144,7 +144,7 @@ class OldDataTest {
   private OldData check(Program program) throws IOException {
     NodeConfig node = new NodeConfig(new NodeId(1), cluster, program);
     OldData data =
-        new OldData(node, new MapSeed(home, cluster.name()), home.resolve("data"), failures::add);
+        new OldData(node, new NodePlaces(home, home, home.resolve("data")), failures::add);
     data.checkLevel();
     return data;
   }

@@ -14,7 +14,6 @@ import io.viewq.cluster.config.MemoryPlan;
 import io.viewq.cluster.config.NodeConfig;
 import io.viewq.cluster.config.Sizing;
 import io.viewq.group.NodeId;
-import io.viewq.node.directory.MapSeed;
 import io.viewq.protocol.Replies;
 import io.viewq.protocol.wire.Cancel;
 import io.viewq.protocol.wire.Enqueue;
@@ -91,8 +90,10 @@ class SmallDiskTest {
         nodes.add(
             Node.start(
                 new NodeConfig(new NodeId(nodes.size() + 1), cluster),
-                new MapSeed(root.resolve(disk + "-home"), cluster.name()),
-                root.resolve(disk).resolve("data"),
+                new NodePlaces(
+                    root.resolve(disk + "-home"),
+                    root.resolve(disk + "-home"),
+                    root.resolve(disk).resolve("data")),
                 new Sizing(2, 1, 1, memory),
                 Child::halt));
       }
@@ -184,8 +185,10 @@ class SmallDiskTest {
       Node node =
           Node.start(
               new NodeConfig(new NodeId(1), cluster),
-              new MapSeed(root.resolve("home"), cluster.name()),
-              root.resolve("small").resolve("data"),
+              new NodePlaces(
+                  root.resolve("home"),
+                  root.resolve("home"),
+                  root.resolve("small").resolve("data")),
               new Sizing(1, 1, 1, new MemoryPlan(32 << 20)),
               Child::halt);
       Backend backend = node.backend();

@@ -16,7 +16,6 @@ import io.viewq.cluster.topology.Proposal;
 import io.viewq.cluster.topology.ProposalResult;
 import io.viewq.cluster.topology.Topology;
 import io.viewq.group.NodeId;
-import io.viewq.node.directory.MapSeed;
 import io.viewq.protocol.Replies;
 import io.viewq.protocol.Zones;
 import io.viewq.protocol.wire.GetQueue;
@@ -121,8 +120,10 @@ class UnsavedMapTest {
     nodes.add(
         Node.start(
             new NodeConfig(new NodeId(number), cluster),
-            new MapSeed(disks.resolve("home" + number), cluster.name()),
-            disks.resolve("data" + number),
+            new NodePlaces(
+                disks.resolve("home" + number),
+                disks.resolve("home" + number),
+                disks.resolve("data" + number)),
             new Sizing(1, 1, 1, new MemoryPlan(32 << 20)),
             failures::add));
     return nodes.getLast().backend();

@@ -80,4 +80,9 @@ public final class Requests {
         || request.hasOpenSession()
         || request.hasResume();
   }
+
+  /** Whether it is a write with an ID. Only an enqueue can be without. */
+  public static boolean isOperation(Request request) {
+    return request.getWrite().getSeq() != 0;
+  }
 }

@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Keeps the writes that one session sends through this replica in order when one is deferred. Those
  * that are in flight behind it {@linkplain RequestTiming#follows follow} it, and so are deferred
- * too. Later ones are held here until it has been sent again. Claims that wait take no part.
+ * too. Later ones are held here until it has been sent again. Claims that wait take no part, and
+ * neither do enqueues without a session.
  *
  * <p>{@link Admission} bounds it.
  */
@@ -173,7 +174,7 @@ final class Pipelines {
   }
 
   private static boolean takesPart(Call call) {
-    return call.isWrite() && !call.waits();
+    return call.isWrite() && !call.waits() && !call.request().isSessionless();
   }
 
   /** A holder's write keeps its lease only once it has been ordered, if only to be deferred. */

@@ -76,7 +76,10 @@ final class SentMessages {
     call.markMulticast(nowMillis);
     call.isProbe = kind == LogMessage.Kind.PROBE;
     // A copy of a large write looks for it before Pipelines has heard of that copy.
-    if (call.isWrite() && (!call.isAlone || call.isLargeWrite()) && joinsCopy(call, nowMillis)) {
+    if (call.isWrite()
+        && (!call.isAlone || call.isLargeWrite())
+        && !call.request().isSessionless()
+        && joinsCopy(call, nowMillis)) {
       return;
     }
     call.tag = ++sentTag;

@@ -63,6 +63,20 @@ class SplitTest extends GroupScenario {
   }
 
   @Test
+  void anEnqueueWithoutASessionIsNotRepeatedInTheChild() {
+    Request enqueue = SessionlessEnqueueTest.sessionless(manager.enqueue("done", "x"));
+    a.send(enqueue);
+    a.send(robot.completeAndClaim(a.send(robot.claim()).tasks().getFirst()));
+
+    FakeGroup child = split();
+
+    assertThat(b.send(enqueue).answer()).matches(Dispatcher::isSplitOffZone);
+    assertThat(child.c.send(enqueue).result().getEnqueued().getTasksList())
+        .hasSize(2)
+        .noneMatch(it -> it.getCreated() || it.getConflict());
+  }
+
+  @Test
   void waitingClaimsAndReadersAreSentOn() {
     Client claim = b.send(robot.claim(30_000));
     ReadEvents.Builder wait = ReadEvents.newBuilder().setWaitMs(30_000);

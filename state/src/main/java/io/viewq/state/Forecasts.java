@@ -101,7 +101,8 @@ public final class Forecasts {
 
   /** Whether a write's session has expired, or else is too new for this replica. */
   public boolean lacksSession(ValidRequest request, long nowMillis) {
-    return verdictOn(request, nowMillis) == OperationVerdict.Barred.SESSION_EXPIRED;
+    return !request.isSessionless()
+        && verdictOn(request, nowMillis) == OperationVerdict.Barred.SESSION_EXPIRED;
   }
 
   /** Answers a request that {@link #isDecided}, as its ordering would. */

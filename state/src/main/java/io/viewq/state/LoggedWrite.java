@@ -182,6 +182,11 @@ public final class LoggedWrite implements Ordered {
     return ownerLength > 0;
   }
 
+  /** Returns the worker that its token names, or else the empty name. */
+  Name owner() {
+    return Name.of(in.array(), ownerAt, ownerLength);
+  }
+
   boolean mayActAs(Name worker) {
     return !hasOwner() || WorkerNames.owns(in.array(), ownerAt, ownerLength, worker.utf8());
   }

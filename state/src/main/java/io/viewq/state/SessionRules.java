@@ -64,7 +64,9 @@ final class SessionRules {
       return () -> foreign;
     }
     Reply denial = state.revocations().refusalOf(write, state.era());
-    if (denial == null && session != null && !write.mayActAs(session.worker())) {
+    if (write.seq() == 0) {
+      return denial != null ? () -> denial : executeSessionless(write, position);
+    } else if (denial == null && session != null && !write.mayActAs(session.worker())) {
       return () -> Refusals.FOREIGN_SESSION;
     }
     OperationVerdict settled =
@@ -136,6 +138,23 @@ final class SessionRules {
     return write.isProbe() && result.isEmptyClaim()
         ? Outcome.NONE
         : remember(session, write, result.bytes());
+  }
+
+  /** Takes an enqueue without an operation ID. Its tasks' own ids make a further copy harmless. */
+  private Outcome executeSessionless(LoggedWrite write, long position) {
+    if (hasExpired(write.expiresMillis())) {
+      return new Outcome.Expired();
+    }
+    TaskBoard board = state.board();
+    ResultWriter result = board.result().begin(position);
+    return board.apply(
+            write.zoneAmong(board.names()),
+            write.owner(),
+            write.command(),
+            write.version(),
+            state.checkpoint().timeMillis())
+        ? new Outcome.Applied(result.bytes())
+        : new Outcome.Deferred();
   }
 
   private Outcome leaveRunning(Session session, LoggedWrite write, long number) {

@@ -175,6 +175,7 @@ final class Commands {
           .optional("max_attempts", int32(Configure.MAX_ATTEMPTS_FIELD_NUMBER))
           .optional("backoff_ms", int64(Configure.BACKOFF_MS_FIELD_NUMBER))
           .optional("max_backoff_ms", int64(Configure.MAX_BACKOFF_MS_FIELD_NUMBER))
+          .optional("requeue_grace_ms", int64(Configure.REQUEUE_GRACE_MS_FIELD_NUMBER))
           .optional(
               "on_overdue",
               (to, json) -> to.number(Configure.ON_OVERDUE_FIELD_NUMBER, onOverdue(json.string())));

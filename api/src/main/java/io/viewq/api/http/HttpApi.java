@@ -105,7 +105,7 @@ public final class HttpApi {
               "There is no such path. Under /v1/zones/ZONE/, POST to sessions, resolve, "
                   + Commands.VERBS
                   + ", or GET tasks/ID, queues, queues/QUEUE, queues/QUEUE/tasks, locks/LOCK,"
-                  + " operations/SESSION:SEQ or workers/WORKER."));
+                  + " tags/TAG, tags/TAG/tasks, operations/SESSION:SEQ or workers/WORKER."));
     }
     endpoint.requireRightsOf(gate);
     if (isCompressed(received)) {

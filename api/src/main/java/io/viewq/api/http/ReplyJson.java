@@ -358,5 +358,8 @@ public final class ReplyJson {
       json.put("backoff_ms", settings.getBackoffMs())
           .put("max_backoff_ms", settings.getMaxBackoffMs());
     }
+    if (settings.hasRequeueGraceMs()) {
+      json.put("requeue_grace_ms", settings.getRequeueGraceMs());
+    }
   }
 }

@@ -147,7 +147,7 @@ final class ZoneRoutes {
       return new Endpoint(
           Permission.READ,
           HttpMethod.POST,
-          (received, target) -> write(zone, command, received, target));
+          (received, target) -> write(zone, verb, command, received, target));
     }
     return switch (verb) {
       case "sessions" -> post(zone, (to, received, _) -> to.setOpenSession(opening(received)));
@@ -160,13 +160,16 @@ final class ZoneRoutes {
   }
 
   private static HttpRoute write(
-      String zone, Commands.Decoder command, Received received, Target target)
+      String zone, String verb, Commands.Decoder command, Received received, Target target)
       throws InvalidRequestException {
     target.allowOnly(List.of());
-    OperationId id = OperationId.of(received.head());
+    boolean isSessionless = verb.equals("enqueue") && OperationId.keyOf(received.head()) == null;
     WireWriter frame = new WireWriter(received.body().length + USUAL_ENVELOPE_BYTES);
     int write = frame.text(Request.ZONE_FIELD_NUMBER, zone).begin(Request.WRITE_FIELD_NUMBER);
-    frame.text(Write.SESSION_FIELD_NUMBER, id.session()).number(Write.SEQ_FIELD_NUMBER, id.seq());
+    if (!isSessionless) {
+      OperationId id = OperationId.of(received.head());
+      frame.text(Write.SESSION_FIELD_NUMBER, id.session()).number(Write.SEQ_FIELD_NUMBER, id.seq());
+    }
     command.decode(received.body(), frame);
     frame.end(write);
     frame.flagIfSet(Request.WITHOUT_PAYLOADS_FIELD_NUMBER, omitsPayloads(received));

@@ -24,6 +24,7 @@ import io.viewq.cluster.config.PastGroups;
 import io.viewq.cluster.topology.Topology;
 import io.viewq.group.NodeId;
 import io.viewq.migrate.MigratedBackup;
+import io.viewq.node.NodePlaces;
 import io.viewq.node.backup.BackupSource;
 import io.viewq.node.backup.Restorer;
 import io.viewq.storage.Staging;
@@ -89,6 +90,9 @@ public final class RestoreCommand implements Callable<Integer> {
       paramLabel = "PATH",
       description = "As for 'viewq node', if DIR is one node's (default: DIR/data).")
   private Optional<Path> data;
+
+  @Option(names = "--state", paramLabel = "PATH", description = "Likewise (default: DIR).")
+  private Optional<Path> state;
 
   private record Target(NodeConfig node, Path home, Path data) {
     boolean isInClusterOf(Backup backup) {
@@ -228,11 +232,15 @@ public final class RestoreCommand implements Callable<Integer> {
               .formatted(directory, backup.initOptions()));
     }
     if (Files.notExists(directory.resolve(ClusterDirectory.CLIENT_FILE))) {
-      return List.of(
-          new Target(NodeFile.read(directory), directory, data.orElse(directory.resolve("data"))));
+      NodeConfig node = NodeFile.read(directory);
+      NodePlaces places = NodePlaces.of(directory, state, data);
+      places.bringStateUpToDate(node.cluster().name());
+      return List.of(new Target(node, places.state(), places.data()));
     }
-    if (data.isPresent()) {
-      throw usage("--data is for one node; name its directory, such as " + directory.resolve("n1"));
+    if (data.isPresent() || state.isPresent()) {
+      throw usage(
+          "%s is for one node; name its directory, such as %s"
+              .formatted(data.isPresent() ? "--data" : "--state", directory.resolve("n1")));
     }
     if (site.isEmpty()) {
       int count = NodeFile.read(directory.resolve("n1")).cluster().nodes().size();

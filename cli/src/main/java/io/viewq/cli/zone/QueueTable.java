@@ -1,7 +1,9 @@
 package io.viewq.cli.zone;
 
 import io.viewq.cli.text.Table;
+import io.viewq.protocol.wire.OnOverdue;
 import io.viewq.protocol.wire.QueueInfo;
+import io.viewq.protocol.wire.QueueSettings;
 import java.io.PrintWriter;
 import java.util.List;
 import java.util.function.Function;
@@ -38,7 +40,7 @@ final class QueueTable {
       List.of(
           new Column("LEASE", queue -> ReplyText.duration(queue.getSettings().getLeaseMs())),
           new Column("MAX-ATTEMPTS", queue -> queue.getSettings().getMaxAttempts()),
-          new Column("ON-OVERDUE", queue -> queue.getSettings().getOnOverdue()));
+          new Column("ON-OVERDUE", QueueTable::onOverdue));
 
   private static final List<Column> BACKOFF = List.of(new Column("BACKOFF", QueueTable::backoff));
 
@@ -69,6 +71,13 @@ final class QueueTable {
     }
     return (queue.getOldestReadyIsBound() ? "at least " : "")
         + ReplyText.age(queue.getOldestReadyMs());
+  }
+
+  private static Object onOverdue(QueueInfo queue) {
+    QueueSettings settings = queue.getSettings();
+    return settings.hasRequeueGraceMs() && settings.getOnOverdue() == OnOverdue.REQUEUE
+        ? "requeue+" + ReplyText.duration(settings.getRequeueGraceMs())
+        : settings.getOnOverdue();
   }
 
   private static String backoff(QueueInfo queue) {

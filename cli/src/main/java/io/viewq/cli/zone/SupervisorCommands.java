@@ -2,6 +2,9 @@ package io.viewq.cli.zone;
 
 import static io.viewq.admin.CommandException.usage;
 
+import io.viewq.cluster.config.ConfigException;
+import io.viewq.cluster.config.Durations;
+import io.viewq.protocol.Limits;
 import io.viewq.protocol.wire.Cancel;
 import io.viewq.protocol.wire.Configure;
 import io.viewq.protocol.wire.OnOverdue;
@@ -12,8 +15,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import picocli.CommandLine.TypeConversionException;
 
 /** The commands that change tasks and queues without holding them. */
 @SuppressWarnings("NullAway.Init") // Picocli sets the fields.
@@ -112,6 +117,27 @@ public final class SupervisorCommands {
         description = "The most that it grows to.")
     private Optional<Duration> maxBackoff;
 
+    @Option(
+        names = "--requeue-grace",
+        paramLabel = "DURATION|unlimited",
+        converter = Grace.class,
+        description =
+            "How late a lapsed task may be requeued, for a holder that the cluster has held up.")
+    private Optional<Duration> requeueGrace;
+
+    static final class Grace implements ITypeConverter<Duration> {
+      @Override
+      public Duration convert(String text) {
+        try {
+          return text.equals("unlimited")
+              ? Duration.ofMillis(Limits.EXACT_INTEGER)
+              : Durations.parse(text);
+        } catch (ConfigException e) {
+          throw new TypeConversionException(e.getMessage() + ", or unlimited");
+        }
+      }
+    }
+
     @Override
     Write.Builder write() {
       if (queue.isPresent() == lock.isPresent() || lock.isPresent() != capacity.isPresent()) {
@@ -127,6 +153,7 @@ public final class SupervisorCommands {
       onOverdue.ifPresent(configure::setOnOverdue);
       backoff.map(Duration::toMillis).ifPresent(configure::setBackoffMs);
       maxBackoff.map(Duration::toMillis).ifPresent(configure::setMaxBackoffMs);
+      requeueGrace.map(Duration::toMillis).ifPresent(configure::setRequeueGraceMs);
       return Write.newBuilder().setConfigure(configure);
     }
   }

@@ -3,6 +3,7 @@ package io.viewq.client.engine;
 import io.viewq.client.engine.Exchange.State;
 import io.viewq.client.io.EventLoop;
 import io.viewq.protocol.Replies;
+import io.viewq.protocol.Requests;
 import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.protocol.wire.EventPage;
 import io.viewq.protocol.wire.Reply;
@@ -367,7 +368,9 @@ final class Courier implements Link.Listener {
    * after the caller has gone.
    */
   private void withdraw(Exchange exchange) {
-    if (exchange.request().hasWrite() && exchange.copy != null && exchange.fate.mayBeApplied()) {
+    if (Requests.isOperation(exchange.request())
+        && exchange.copy != null
+        && exchange.fate.mayBeApplied()) {
       exchange.abandonCopiesExcept(0);
       exchange.turnIntoResolve();
       sender.send(exchange);

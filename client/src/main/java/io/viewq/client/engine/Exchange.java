@@ -185,7 +185,7 @@ public final class Exchange {
 
   /** Whether it has a place in its session's order. */
   boolean isOrdered() {
-    return request.hasWrite() && !waits();
+    return Requests.isOperation(request) && !waits();
   }
 
   Frame nextCopy() {

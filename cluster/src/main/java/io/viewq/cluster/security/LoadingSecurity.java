@@ -12,10 +12,10 @@ import org.jspecify.annotations.Nullable;
 public final class LoadingSecurity implements AutoCloseable {
   private final CompletableFuture<Optional<NodeSecurity>> result;
 
-  public LoadingSecurity(Path home, NodeConfig config) {
+  public LoadingSecurity(Path home, Path state, NodeConfig config) {
     result =
         CompletableFuture.supplyAsync(
-            () -> Optional.ofNullable(NodeSecurity.read(home, config)),
+            () -> Optional.ofNullable(NodeSecurity.read(home, state, config)),
             Thread.ofPlatform().daemon().name("load-keys")::start);
   }
 

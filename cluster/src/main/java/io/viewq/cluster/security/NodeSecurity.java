@@ -21,7 +21,7 @@ public record NodeSecurity(Renewal renewal, TokenVerifier tokens) {
    *
    * @throws ConfigException if one is missing or unfit
    */
-  public static @Nullable NodeSecurity read(Path home, NodeConfig config) {
+  public static @Nullable NodeSecurity read(Path home, Path state, NodeConfig config) {
     if (!config.cluster().isSecure()) {
       return null;
     }
@@ -30,7 +30,7 @@ public record NodeSecurity(Renewal renewal, TokenVerifier tokens) {
       TokenVerifier tokens =
           new TokenVerifier(
               Pem.readPublicKey(tokenKey, TokenFormat.KEY_ALGORITHM), InstantSource.system());
-      return new NodeSecurity(new Renewal(home, config, NodeSecurity::pause), tokens);
+      return new NodeSecurity(new Renewal(home, state, config, NodeSecurity::pause), tokens);
     } catch (IOException e) {
       throw new ConfigException("cannot read the keys in %s: %s".formatted(home, e), e);
     }

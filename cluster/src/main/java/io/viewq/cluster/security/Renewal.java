@@ -42,7 +42,7 @@ public final class Renewal {
    * @param pause lets time pass, to see whether unfit files are in the middle of being replaced
    * @throws ConfigException unless its peers would accept it with them
    */
-  Renewal(Path home, NodeConfig node, Runnable pause) throws IOException {
+  Renewal(Path home, Path state, NodeConfig node, Runnable pause) throws IOException {
     this.node = node;
     this.home = home;
     authority = home.resolve(ClusterDirectory.AUTHORITY_FILE);
@@ -50,7 +50,7 @@ public final class Renewal {
     key = home.resolve(NodeSecurity.KEY_FILE);
     judged = digests();
     tls = loadFirst(pause);
-    tickets = new TicketSecrets(home, InstantSource.system());
+    tickets = new TicketSecrets(state, InstantSource.system());
     tls.useTicketSecrets(tickets.current());
     lastSeen = judged;
     expiry = readExpiry();

@@ -134,7 +134,7 @@ class RenewalTest {
           }
         };
 
-    Renewal renewal = new Renewal(home, node, finish);
+    Renewal renewal = new Renewal(home, home, node, finish);
 
     renewal.tls().close();
     assertThat(renewal.expiry()).isAfter(now);
@@ -142,7 +142,7 @@ class RenewalTest {
 
   @Test
   void aCertificateThatComesEarlyIsTakenUpOnceItIsValid() throws Exception {
-    Renewal renewal = new Renewal(home, node, () -> {});
+    Renewal renewal = new Renewal(home, home, node, () -> {});
     Instant end = now.plus(2, DAYS).truncatedTo(DAYS);
     reissue(Instant.now().plusSeconds(2), end);
 
@@ -202,13 +202,14 @@ class RenewalTest {
   }
 
   private Instant expiry() throws IOException {
-    Renewal renewal = new Renewal(home, node, () -> {});
+    Renewal renewal = new Renewal(home, home, node, () -> {});
     renewal.tls().close();
     return renewal.expiry();
   }
 
   private ConfigException refusal() {
-    return catchThrowableOfType(ConfigException.class, () -> new Renewal(home, node, () -> {}));
+    return catchThrowableOfType(
+        ConfigException.class, () -> new Renewal(home, home, node, () -> {}));
   }
 
   private void reissue(Instant start, Instant end) throws Exception {

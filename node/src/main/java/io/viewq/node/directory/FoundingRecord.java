@@ -21,8 +21,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The groups that this node has seen founded. It is kept beside {@code node.toml}, because an empty
- * data directory looks the same in a new cluster as on a wrong path. Any thread may call it.
+ * The groups that this node has seen founded. It is kept outside the data, because an empty data
+ * directory looks the same in a new cluster as on a wrong path. Any thread may call it.
  */
 public final class FoundingRecord implements FoundedGroups {
   public static final String NAME = "founded.toml";
@@ -50,7 +50,7 @@ public final class FoundingRecord implements FoundedGroups {
   /**
    * Reads the record, and writes it back to learn whether that is possible. It blocks.
    *
-   * @param home the node's directory
+   * @param home the node's directory, or the one that {@code --state} names
    * @param mayHaveServed whether the node may have run without keeping a record. What the file
    *     lists may then be only what it has seen since, so it forbids every founding
    * @param writer the one thread that calls {@link #save}
@@ -109,12 +109,12 @@ public final class FoundingRecord implements FoundedGroups {
     } catch (IOException e) {
       obstacle =
           Optional.of(
-              "%s to be writable, so that the node can record the founding (%s)"
+              "%s to be writable, so that the node can record the founding (%s); or else another place as its --state"
                   .formatted(home, e.getMessage()));
       if (!hasComplained && !written.equals(founded)) {
         hasComplained = true;
         LOG.warn(
-            "cannot write {} ({}); allow that, so that the node remembers that it has served",
+            "cannot write {} ({}); allow that or give --state, so that the node remembers that it has served",
             home.resolve(NAME),
             e.toString());
       }

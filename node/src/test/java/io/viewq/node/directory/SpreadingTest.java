@@ -17,6 +17,7 @@ import io.viewq.cluster.topology.ProposalResult;
 import io.viewq.cluster.topology.Topology;
 import io.viewq.group.NodeId;
 import io.viewq.node.Node;
+import io.viewq.node.NodePlaces;
 import io.viewq.storage.identity.MappedWitness;
 import io.viewq.storage.identity.Owner;
 import java.io.IOException;
@@ -98,9 +99,10 @@ class SpreadingTest {
         List<Integer> groups = groupsByReporter.getOrDefault(name, List.of());
         others.addFirst(new Bystander(config, home, groups, failures::add));
       } else {
-        MapSeed seed = new MapSeed(home, cluster.name());
         Sizing sizing = new Sizing(1, 1, 1, new MemoryPlan(32 << 20));
-        roots.addFirst(Node.start(config, seed, home.resolve("data"), sizing, failures::add));
+        roots.addFirst(
+            Node.start(
+                config, new NodePlaces(home, home, home.resolve("data")), sizing, failures::add));
       }
     }
   }

@@ -29,7 +29,7 @@ import io.viewq.group.message.ReplicaReport;
 import io.viewq.group.message.ReplicaTrust;
 import io.viewq.group.message.SequencerTimes;
 import io.viewq.node.Node;
-import io.viewq.node.directory.MapSeed;
+import io.viewq.node.NodePlaces;
 import io.viewq.protocol.wire.Claim;
 import io.viewq.protocol.wire.DescribeCluster;
 import io.viewq.protocol.wire.ListQueues;
@@ -85,8 +85,7 @@ class BadPeerTest {
       nodes.add(
           Node.start(
               config,
-              new MapSeed(disks, cluster.name()),
-              disks.resolve("n" + n),
+              new NodePlaces(disks, disks, disks.resolve("n" + n)),
               new Sizing(1, 1, 1, new MemoryPlan(32 << 20)),
               failures::add));
     }

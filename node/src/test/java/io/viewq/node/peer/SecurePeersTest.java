@@ -89,7 +89,7 @@ class SecurePeersTest {
 
   private Tls tls(String directory, int node) {
     Path home = scratch.resolve(directory).resolve("n" + node);
-    Tls tls = NodeSecurity.read(home, NodeFile.read(home)).tls();
+    Tls tls = NodeSecurity.read(home, home, NodeFile.read(home)).tls();
     opened.push(tls);
     return tls;
   }

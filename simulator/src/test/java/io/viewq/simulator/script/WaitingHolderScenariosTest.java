@@ -92,6 +92,20 @@ final class WaitingHolderScenariosTest extends DeviceStory {
     story.finish();
   }
 
+  @Test
+  void withoutAGraceADeadNodeHoldsNoRequeueBack() {
+    succeed(
+        manager,
+        A,
+        Write.newBuilder()
+            .setConfigure(Configure.newBuilder().setQueue(Queues.PICK).setRequeueGraceMs(0)));
+    story.reboot(E);
+    story.runFor(ofSeconds(1));
+
+    assertThat(story.stateOf("x", C)).isEqualTo(TaskState.READY);
+    story.finish();
+  }
+
   private void assertExtendedAt(NodeId node) {
     boolean isExtended = story.send(extension, node).await().hasChanged();
     story.finish();

@@ -384,8 +384,7 @@ final class Command {
 
   private Configured.Builder configure(Configure configure) {
     TaskQueue queue = tables.queues().findOrCreate(zone, configure.getQueue());
-    queue.configure(configure);
-    tables.leases().resume(queue); // It may no longer requeue, and then has nothing to wait for.
+    tables.leases().reconfigure(queue, () -> queue.configure(configure));
     tables.queues().changed(queue);
     tables.forgetting().noteIfIdle(queue, nowMillis);
     tables.locks().noteConfigured(queue);

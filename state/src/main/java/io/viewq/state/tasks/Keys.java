@@ -68,6 +68,11 @@ final class Keys {
     return Key.tagged(0x02).number(state.getNumber()).number(2).build();
   }
 
+  /** The same, for the {@linkplain Timetable#firstGraceEnd ends of graces}. */
+  static Key graceEnds(TaskState state) {
+    return Key.tagged(0x02).number(state.getNumber()).number(3).build();
+  }
+
   /** The index of all zones' queues, in {@link ZoneOrder} and then by number. */
   static Key allQueues() {
     return Key.tagged(0x04).build();

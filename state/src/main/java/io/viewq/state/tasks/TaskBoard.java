@@ -111,13 +111,14 @@ public final class TaskBoard {
    * finds nothing changes no task, and leaves {@link #claimable} at 0 for its queues unless a
    * recall is running.
    *
+   * @param worker may be empty for an enqueue
    * @return false if the command has more to do than this entry has room for. No task has changed
    *     then, but that a lease may last longer and a recall may have gone on, and a later copy of
    *     the command has no more to do.
    */
   public boolean apply(
       Name zone, Name worker, LoggedCommand command, LogVersion version, long nowMillis) {
-    beginOperation(zone, version, worker);
+    beginOperation(zone, version, worker.length() == 0 ? null : worker);
     try {
       boolean isApplied =
           tables.budget().hasRoom() && commands.apply(zone, worker, command, nowMillis);

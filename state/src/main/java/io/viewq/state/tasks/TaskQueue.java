@@ -1,5 +1,6 @@
 package io.viewq.state.tasks;
 
+import io.viewq.protocol.Limits;
 import io.viewq.protocol.wire.Configure;
 import io.viewq.protocol.wire.OnOverdue;
 import io.viewq.protocol.wire.QueueInfo;
@@ -138,7 +139,19 @@ final class TaskQueue extends Slot {
     if (command.hasMaxBackoffMs()) {
       changed.setMaxBackoffMs(command.getMaxBackoffMs());
     }
+    if (command.getRequeueGraceMs() == Limits.EXACT_INTEGER) {
+      changed.clearRequeueGraceMs();
+    } else if (command.hasRequeueGraceMs()) {
+      changed.setRequeueGraceMs(command.getRequeueGraceMs());
+    }
     settings = changed.build();
+  }
+
+  /**
+   * Whether it requeues a lapsed task within a set time, whatever its holder may be waiting for.
+   */
+  boolean limitsGrace() {
+    return settings.hasRequeueGraceMs() && settings.getOnOverdue() == OnOverdue.REQUEUE;
   }
 
   /** Returns the delay after that many attempts, which are at least one. */
@@ -223,8 +236,10 @@ final class TaskQueue extends Slot {
       queue.idleness.write(out);
       out.unsigned(queue.settings.getBackoffMs()).unsigned(queue.settings.getMaxBackoffMs());
       out.unsigned(queue.crashLooping).unsigned(queue.count(TaskState.BLOCKED));
+      // Each of the remaining parts is written if it, or a later one, has anything to say.
+      boolean hasGrace = queue.settings.hasRequeueGraceMs();
       boolean hasAttendance =
-          queue.withSeveralLocks != 0 || queue.attendedAtMillis != NEVER_ATTENDED;
+          hasGrace || queue.withSeveralLocks != 0 || queue.attendedAtMillis != NEVER_ATTENDED;
       if (queue.formerPlaces == 0 && queue.movedAway == 0 && !hasAttendance) {
         queue.inflow.write(out);
       } else {
@@ -240,6 +255,9 @@ final class TaskQueue extends Slot {
       if (hasAttendance) {
         out.unsigned(queue.withSeveralLocks).signed(queue.attendedAtMillis);
         LockAlarms.write(queue.attendanceAlarm, out);
+      }
+      if (hasGrace) {
+        out.unsigned(queue.settings.getRequeueGraceMs());
       }
     }
 
@@ -280,6 +298,9 @@ final class TaskQueue extends Slot {
         queue.withSeveralLocks = in.unsigned();
         queue.attendedAtMillis = in.signed();
         queue.attendanceAlarm = LockAlarms.read(in);
+      }
+      if (in.hasMore()) {
+        queue.settings = queue.settings.toBuilder().setRequeueGraceMs(in.unsigned()).build();
       }
       if (queue.settings.equals(DEFAULT_SETTINGS)) {
         queue.settings =

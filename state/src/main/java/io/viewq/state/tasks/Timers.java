@@ -47,7 +47,12 @@ final class Timers {
         || !tables.jobs().isEmpty()) {
       return 0;
     }
-    long leaseMillis = Math.max(firstLeaseMillis(), tables.ledger().leasesHeldUntilMillis);
+    // Until a fresh claim is settled, nothing tells whether its queue limits the grace.
+    long graceMillis =
+        Math.min(
+            dueMillisOf(tables.leases().firstGraceEnd()), tables.held().fresh.firstDueMillis());
+    long leaseMillis =
+        Math.min(graceMillis, Math.max(firstLeaseMillis(), tables.ledger().leasesHeldUntilMillis));
     return Math.min(Math.min(firstDueMillis(tables.delays()), leaseMillis), nextDropMillis());
   }
 
@@ -82,9 +87,9 @@ final class Timers {
       answerAlarms(
           tables.delays()::firstAlarm, nowMillis, queue -> announceDelays(queue, nowMillis));
     }
+    tables.room().settleClaimsDueBy(leasesDueByMillis);
+    Timetable leases = tables.leases();
     if (leasesDueByMillis >= tables.ledger().leasesHeldUntilMillis) {
-      tables.room().settleClaimsDueBy(leasesDueByMillis);
-      Timetable leases = tables.leases();
       resumePostponed(requeuesDue);
       answerAlarms(
           leases::firstAlarm,
@@ -99,6 +104,16 @@ final class Timers {
             }
           });
     }
+    answerAlarms(
+        leases::firstGraceEnd,
+        leasesDueByMillis,
+        queue -> {
+          if (tables.ledger().quarantine.covers(queue.zone.text())) {
+            leases.suspend(queue);
+          } else {
+            requeueOrPostpone(queue, leasesDueByMillis, nowMillis);
+          }
+        });
     for (int i = 0; i < CLAIMS_SWEPT_PER_RUN; i++) {
       tables.held().fresh.sweep(nowMillis);
       tables.room().make();

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.viewq.protocol.wire.TaskState;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,13 +15,16 @@ import org.jspecify.annotations.Nullable;
  * the whole group, for its first timer that the queue has not {@linkplain #pass passed}. An alarm
  * that is due but cannot be answered yet is {@linkplain #postpone postponed}, to a second index, so
  * that it does not stand in the way of the others. One of a quarantined zone is {@linkplain
- * #suspend suspended}, to a third.
+ * #suspend suspended}, to a third. A fourth has the leases' alarms once more, later by the grace,
+ * for the queues that {@linkplain TaskQueue#limitsGrace limit} that. Nothing but a quarantine holds
+ * those back.
  */
 final class Timetable {
   private final TaskState state;
   private final WatchedIndex alarms;
   private final WatchedIndex postponed;
   private final WatchedIndex suspended;
+  private final WatchedIndex graceEnds;
   private final Indexes indexes;
 
   /** Takes the state in which tasks have such a timer. */
@@ -29,6 +33,7 @@ final class Timetable {
     this.alarms = new WatchedIndex(Keys.alarms(state), indexes);
     this.postponed = new WatchedIndex(Keys.postponedAlarms(state), indexes);
     this.suspended = new WatchedIndex(Keys.suspendedAlarms(state), indexes);
+    this.graceEnds = new WatchedIndex(Keys.graceEnds(state), indexes);
     this.indexes = indexes;
   }
 
@@ -55,6 +60,10 @@ final class Timetable {
     return alarms.first();
   }
 
+  @Nullable IndexEntry firstGraceEnd() {
+    return graceEnds.first();
+  }
+
   @Nullable IndexEntry firstPostponed() {
     return postponed.first();
   }
@@ -70,6 +79,16 @@ final class Timetable {
     postponed.add(rank, queue.key);
   }
 
+  /** Runs a change of the queue's settings, after which it may have nothing to wait for. */
+  void reconfigure(TaskQueue queue, Runnable change) {
+    Optional<Rank> alarm =
+        Optional.ofNullable(next(queue)).map(IndexEntry::rank).filter(it -> !isSuspended(it));
+    alarm.ifPresent(it -> removeGraceEnd(queue, it));
+    change.run();
+    alarm.ifPresent(it -> addGraceEnd(queue, it));
+    resume(queue);
+  }
+
   /** Puts the queue's alarm back, if it has been postponed. */
   void resume(TaskQueue queue) {
     IndexEntry next = firstPostponed() == null ? null : next(queue);
@@ -81,7 +100,7 @@ final class Timetable {
   /** Like {@link #postpone}, but no timer looks at the alarm until {@link #endSuspension}. */
   void suspend(TaskQueue queue) {
     Rank rank = requireNonNull(next(queue)).rank();
-    alarms.remove(rank);
+    removeAlarm(queue, rank);
     suspended.add(rank, queue.key);
   }
 
@@ -126,19 +145,42 @@ final class Timetable {
 
   private void moveAlarm(TaskQueue queue, @Nullable IndexEntry before) {
     if (before != null) {
-      indexWith(before.rank()).remove(before.rank());
+      removeAlarm(queue, before.rank());
     }
     IndexEntry next = next(queue);
     if (next != null) {
       alarms.add(next.rank(), queue.key);
+      addGraceEnd(queue, next.rank());
     }
   }
 
-  private WatchedIndex indexWith(Rank alarm) {
-    if (suspended.first() != null && indexes.contains(suspended.key, alarm)) {
-      return suspended;
+  private void removeAlarm(TaskQueue queue, Rank alarm) {
+    if (isSuspended(alarm)) {
+      suspended.remove(alarm);
+    } else {
+      (indexes.contains(postponed.key, alarm) ? postponed : alarms).remove(alarm);
+      removeGraceEnd(queue, alarm);
     }
-    return indexes.contains(postponed.key, alarm) ? postponed : alarms;
+  }
+
+  private boolean isSuspended(Rank alarm) {
+    return suspended.first() != null && indexes.contains(suspended.key, alarm);
+  }
+
+  private void addGraceEnd(TaskQueue queue, Rank alarm) {
+    if (state == TaskState.CLAIMED && queue.limitsGrace()) {
+      graceEnds.add(graceEndOf(queue, alarm), queue.key);
+    }
+  }
+
+  private void removeGraceEnd(TaskQueue queue, Rank alarm) {
+    if (state == TaskState.CLAIMED && queue.limitsGrace()) {
+      graceEnds.remove(graceEndOf(queue, alarm));
+    }
+  }
+
+  private static Rank graceEndOf(TaskQueue queue, Rank alarm) {
+    return alarm.withValue(alarm.value() + queue.settings.getRequeueGraceMs());
   }
 
   private static Rank rankOf(Task task) {

@@ -8,7 +8,8 @@ import java.util.List;
 
 /**
  * A holder whose command is in the log, but is deferred or ahead of its turn, has asked in time. So
- * its task must not go to another device before the next copy is ordered.
+ * its task must not go to another device before the next copy is ordered. But where a queue limits
+ * the grace, the lease stays as it is, since the limit counts from its end.
  */
 record WaitingHolders(Tables tables, Lifecycle lifecycle) {
   /** Twice what a node spends on a request, so it lasts until the client's retry has arrived. */
@@ -39,7 +40,10 @@ record WaitingHolders(Tables tables, Lifecycle lifecycle) {
         TaskQueue queue = tables.queues().of(task);
         if (!queue.isOverdue(task)
             && Deadlines.remainingMillis(task.dueMillis, nowMillis) < ENDING_MILLIS) {
-          if (queue.settings.getOnOverdue() == OnOverdue.REQUEUE) {
+          if (queue.limitsGrace()) {
+            hasOthers |=
+                queue.settings.getRequeueGraceMs() > 0; // Only a postponement can serve it.
+          } else if (queue.settings.getOnOverdue() == OnOverdue.REQUEUE) {
             toBeRequeued.add(new Hold(task.id(), tables.ledger().tokenOf(task)));
           } else if (task.dueMillis <= nowMillis) {
             hasOthers = true;
@@ -61,6 +65,7 @@ record WaitingHolders(Tables tables, Lifecycle lifecycle) {
     // A queue that holds may begin to requeue before the next copy. But a task that is overdue by
     // then stays with its holder anyway.
     if (!queue.isOverdue(task)
+        && !queue.limitsGrace()
         && Deadlines.remainingMillis(task.dueMillis, nowMillis) < KEPT_LEASE_MILLIS) {
       lifecycle.catchUp(task, nowMillis); // No release takes it, as it is not overdue.
       lifecycle.extend(task, KEPT_LEASE_MILLIS, nowMillis);

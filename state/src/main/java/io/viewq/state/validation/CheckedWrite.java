@@ -23,6 +23,7 @@ final class CheckedWrite {
   String zone = "";
   String session = "";
   long seq;
+  boolean isSessionless;
   long after;
   boolean afterApplied;
   int waitMillis;

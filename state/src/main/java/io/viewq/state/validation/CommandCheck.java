@@ -139,6 +139,9 @@ final class CommandCheck {
     checked.newTasks = List.of(names);
     boolean reopens = enqueue.bool(Enqueue.REOPEN_CANCELLED_FIELD_NUMBER);
     boolean hasLabel = enqueue.has(Enqueue.LABEL_FIELD_NUMBER);
+    if (checked.isSessionless) {
+      requireHarmlessToRepeat(reopens || hasLabel);
+    }
     out.unsigned(
         (reopens ? Instructions.REOPENS_CANCELLED : 0) | (hasLabel ? Instructions.HAS_LABEL : 0));
     if (reopens) {
@@ -147,6 +150,15 @@ final class CommandCheck {
     if (hasLabel) {
       label(enqueue.message(Enqueue.LABEL_FIELD_NUMBER, WireSchema.LABEL), count);
     }
+  }
+
+  private void requireHarmlessToRepeat(boolean hasOptions) throws InvalidRequestException {
+    if (hasOptions || checked.newTasks.stream().anyMatch(task -> task.id() == null)) {
+      throw invalid(
+          "Without an operation ID, every task needs an `id`, and `reopen_cancelled` is refused, or a repeat could add tasks twice."
+              + " Otherwise open a session, and send SESSION:SEQ, over HTTP as the Idempotency-Key header.");
+    }
+    checked.level3Field = "enqueue without an operation ID";
   }
 
   private void label(WireMessage label, int tasks) throws InvalidRequestException {
@@ -523,8 +535,12 @@ final class CommandCheck {
       }
       fingerprint.add(onOverdue);
     }
-    optionalBackoff("backoff_ms", configure, Configure.BACKOFF_MS_FIELD_NUMBER);
-    optionalBackoff("max_backoff_ms", configure, Configure.MAX_BACKOFF_MS_FIELD_NUMBER);
+    optionalMillis("backoff_ms", configure, Configure.BACKOFF_MS_FIELD_NUMBER);
+    optionalMillis("max_backoff_ms", configure, Configure.MAX_BACKOFF_MS_FIELD_NUMBER);
+    optionalMillis("requeue_grace_ms", configure, Configure.REQUEUE_GRACE_MS_FIELD_NUMBER);
+    if (configure.has(Configure.REQUEUE_GRACE_MS_FIELD_NUMBER)) {
+      checked.level3Field = "requeue_grace_ms";
+    }
     if (configure.bool(Configure.IF_PAUSED_BY_RESTORE_FIELD_NUMBER)) {
       fingerprint.add(Configure.IF_PAUSED_BY_RESTORE_FIELD_NUMBER);
     }
@@ -599,7 +615,7 @@ final class CommandCheck {
     }
   }
 
-  private void optionalBackoff(String label, WireMessage message, int field)
+  private void optionalMillis(String label, WireMessage message, int field)
       throws InvalidRequestException {
     if (message.has(field)) {
       fingerprint.add(field);

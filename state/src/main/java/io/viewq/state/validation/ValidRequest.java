@@ -181,6 +181,11 @@ public final class ValidRequest {
     return isWrite() ? write.seq : request().getResolve().getSeq();
   }
 
+  /** Whether it is an enqueue without an operation ID, of which each copy stands alone. */
+  public boolean isSessionless() {
+    return write.isSessionless;
+  }
+
   public long after() {
     return write.after;
   }

@@ -171,6 +171,7 @@ record WireSchema(String name, long varints, long delimited, long fixed, int rep
               Configure.ON_OVERDUE_FIELD_NUMBER,
               Configure.BACKOFF_MS_FIELD_NUMBER,
               Configure.MAX_BACKOFF_MS_FIELD_NUMBER,
+              Configure.REQUEUE_GRACE_MS_FIELD_NUMBER,
               Configure.IF_PAUSED_BY_RESTORE_FIELD_NUMBER,
               Configure.CAPACITY_FIELD_NUMBER)
           .withDelimited(setOf(Configure.QUEUE_FIELD_NUMBER, Configure.LOCK_FIELD_NUMBER));

@@ -108,8 +108,14 @@ final class WriteCheck {
     checked.after = write.int64(Write.AFTER_FIELD_NUMBER);
     checked.afterApplied = write.bool(Write.AFTER_APPLIED_FIELD_NUMBER);
     checked.waitMillis = write.int32(Write.WAIT_MS_FIELD_NUMBER);
-    Fields.operationId(checked.session, checked.seq);
-    if (Long.compareUnsigned(checked.after, checked.seq) >= 0) {
+    checked.isSessionless =
+        checked.command == Write.CommandCase.ENQUEUE
+            && checked.session.isEmpty()
+            && checked.seq == 0;
+    if (!checked.isSessionless) {
+      Fields.operationId(checked.session, checked.seq);
+    }
+    if (checked.after != 0 && Long.compareUnsigned(checked.after, checked.seq) >= 0) {
       throw invalid("`after` must be 0 or an earlier `seq` than this operation's own.");
     }
     Fields.range("wait_ms", checked.waitMillis, 0, Limits.WAIT_MILLIS);

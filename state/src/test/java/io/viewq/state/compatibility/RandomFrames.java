@@ -41,6 +41,7 @@ final class RandomFrames {
           "NewTask.locks",
           "NewTask.on_cancelled",
           "Update.add_after",
+          "Configure.requeue_grace_ms",
           "Configure.lock",
           "Configure.capacity");
 

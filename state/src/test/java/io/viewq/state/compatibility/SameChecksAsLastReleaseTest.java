@@ -66,6 +66,12 @@ class SameChecksAsLastReleaseTest {
       return;
     }
     Object old = released.check(frame);
+    if (isSessionlessEnqueue(frame)) { // It refuses them all, and nodes do below level 3.
+      assertThat(old).isInstanceOf(String.class);
+      return;
+    } else if (!(old instanceof String) && !released.isWrite(old)) {
+      return; // It is of another kind, and is damaged in a field that was added since.
+    }
     ValidRequest valid;
     try {
       valid = ValidRequest.of(frame);
@@ -85,6 +91,15 @@ class SameChecksAsLastReleaseTest {
       assertThat(new LogReader().read(ByteBuffer.wrap(message))).isNotNull();
     }
     assertThat(ValidRequest.of(valid.request()).isCopyOf(valid)).isTrue();
+  }
+
+  private static boolean isSessionlessEnqueue(byte[] frame) {
+    try {
+      Write write = Request.parseFrom(frame).getWrite();
+      return write.hasEnqueue() && write.getSession().isEmpty() && write.getSeq() == 0;
+    } catch (InvalidProtocolBufferException _) {
+      return false;
+    }
   }
 
   /** Such requests have gained fields since. */
@@ -131,6 +146,10 @@ class SameChecksAsLastReleaseTest {
         Object failure = get(get(e.getCause(), "reply"), "getFailure");
         return get(failure, "getCodeValue") + " " + get(failure, "getMessage");
       }
+    }
+
+    boolean isWrite(Object request) throws ReflectiveOperationException {
+      return (boolean) get(get(request, "request"), "hasWrite");
     }
 
     Object formerFingerprintOf(Object request) throws ReflectiveOperationException {

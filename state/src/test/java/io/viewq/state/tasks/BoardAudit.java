@@ -73,6 +73,7 @@ final class BoardAudit {
     groupedBy(task -> Name.textOf(task.tag)).forEach(this::checkTag);
     checkStepsAlarms();
     checkNoCycle();
+    checkGraceEnds();
     for (Task task : tasks.values()) {
       checkLinks(task);
       if (task.hasSeveralLocks() && offered.contains(task.key)) {
@@ -215,6 +216,26 @@ final class BoardAudit {
     Tag tag = tables.tags().peek(zone.text(), name);
     expect(targetsOf(tag.index).equals(keysOf(tagged)), "wrong tasks under the tag", name);
     expect(tag.held == tagged.stream().filter(Task::isHeld).count(), "holds are miscounted", name);
+  }
+
+  private void checkGraceEnds() {
+    Set<IndexEntry> expected = new HashSet<>();
+    for (Key alarms :
+        List.of(Keys.alarms(TaskState.CLAIMED), Keys.postponedAlarms(TaskState.CLAIMED))) {
+      for (IndexEntry alarm : all(alarms)) {
+        TaskQueue queue = tables.queues().peek(alarm.target());
+        if (queue.limitsGrace()) {
+          expected.add(
+              new IndexEntry(
+                  alarm.rank().withValue(alarm.rank().value() + queue.settings.getRequeueGraceMs()),
+                  queue.key));
+        }
+      }
+    }
+    expect(
+        expected.equals(Set.copyOf(all(Keys.graceEnds(TaskState.CLAIMED)))),
+        "wrong ends of graces",
+        expected);
   }
 
   private void checkStepsAlarms() {

@@ -64,6 +64,7 @@ public final class MixedCommands {
   private final List<String> dead = new ArrayList<>();
   private final List<String> locksOfDead = new ArrayList<>();
   private final List<ClaimedTask> claims = new ArrayList<>();
+  private NewTask lastStep = TestBoard.task("none").addAfter("other").build();
   private String lastMadeUp = "vq-0-0";
   private long highestNumber;
 
@@ -117,11 +118,15 @@ public final class MixedCommands {
     verbs.addAll(Collections.nCopies(dice.oneOf(0, 1, 2), this::capacity));
   }
 
-  /** From now on it also draws {@code on_cancelled} and {@code add_after}. Those need level 3. */
+  /**
+   * From now on it also draws {@code on_cancelled}, {@code add_after} and graces. Those need level
+   * 3.
+   */
   public void changeOrders() {
     percentContinuing = dice.oneOf(20, 60, 100);
     percentAwaitingMore = dice.oneOf(20, 50);
     verbs.addAll(Collections.nCopies(dice.oneOf(1, 4), this::addAfter));
+    verbs.add(() -> configure().setRequeueGraceMs(dice.oneOf(0, 30)));
   }
 
   public static Write writeOf(MessageLite.Builder command) {
@@ -233,6 +238,7 @@ public final class MixedCommands {
               : dice.chance(20) ? knownId() : dice.chance(5) ? recent(given) : newId();
       given.add(id.chars().anyMatch(Character::isISOControl) ? newId() : id);
       task.setId(given.getLast());
+      lastStep = task.getAfterCount() > 0 ? task.build() : lastStep;
     }
     return task;
   }
@@ -307,6 +313,10 @@ public final class MixedCommands {
   }
 
   private Update.Builder addAfter() {
+    if (dice.chance(30)
+        && !lastStep.getAfter(0).equals(lastStep.getId())) { // A cycle, if both are still blocked.
+      return Update.newBuilder().setTask(lastStep.getAfter(0)).addAddAfter(lastStep.getId());
+    }
     Update.Builder update = (dice.chance(20) ? change() : Update.newBuilder()).setTask(recent(ids));
     Stream.generate(() -> dice.chance(70) ? recent(ids) : knownId())
         .limit(dice.oneOf(1, 1, 3))

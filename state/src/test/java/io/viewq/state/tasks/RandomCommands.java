@@ -1,6 +1,7 @@
 package io.viewq.state.tasks;
 
 import com.google.protobuf.MessageLite;
+import io.viewq.protocol.Limits;
 import io.viewq.protocol.wire.Cancel;
 import io.viewq.protocol.wire.Claim;
 import io.viewq.protocol.wire.ClaimOrder;
@@ -245,6 +246,7 @@ final class RandomCommands {
         it -> it.setMaxAttempts(1 + random.nextInt(3)),
         it -> it.setBackoffMs(chance(50) ? 0 : millis()),
         it -> it.setMaxBackoffMs(millis()),
+        it -> it.setRequeueGraceMs(chance(30) ? Limits.EXACT_INTEGER : oneOf(0, 0, 20, 100)),
         it -> it.setOnOverdue(chance(50) ? OnOverdue.HOLD : OnOverdue.REQUEUE));
   }
 

@@ -12,6 +12,7 @@ import static io.viewq.state.tasks.TestBoard.WALL_MILLIS;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
+import io.viewq.protocol.Limits;
 import io.viewq.protocol.LockFields;
 import io.viewq.protocol.wire.Cancel;
 import io.viewq.protocol.wire.Changed;
@@ -58,6 +59,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
@@ -198,7 +200,7 @@ final class ReferenceZone {
       item.info.setState(READY).clearDueAtMs();
       item.turn = ++turn;
     }
-    for (Item item : nowMillis < leasesHeldUntilMillis ? List.<Item>of() : due(CLAIMED)) {
+    for (Item item : endingLeases()) {
       if (settings(item).getOnOverdue() == OnOverdue.REQUEUE) {
         giveBack(item, Requeue.getDefaultInstance(), LAPSE);
       } else {
@@ -227,8 +229,22 @@ final class ReferenceZone {
   }
 
   boolean hasDueTimer() {
-    return !due(DELAYED).isEmpty()
-        || (nowMillis >= leasesHeldUntilMillis && !due(CLAIMED).isEmpty());
+    return !due(DELAYED).isEmpty() || !endingLeases().isEmpty();
+  }
+
+  private List<Item> endingLeases() {
+    if (nowMillis >= leasesHeldUntilMillis) {
+      return due(CLAIMED);
+    }
+    ToLongFunction<Item> graceEnd = item -> item.dueMillis + settings(item).getRequeueGraceMs();
+    return due(CLAIMED).stream()
+        .filter(item -> limitsGrace(item) && graceEnd.applyAsLong(item) <= nowMillis)
+        .sorted(Comparator.comparingLong(graceEnd).thenComparingLong(item -> item.ticket))
+        .toList();
+  }
+
+  private boolean limitsGrace(Item item) {
+    return settings(item).hasRequeueGraceMs() && settings(item).getOnOverdue() == OnOverdue.REQUEUE;
   }
 
   private List<Item> due(TaskState state) {
@@ -289,6 +305,7 @@ final class ReferenceZone {
     if (item != null
         && item.info.getState() == CLAIMED
         && item.ticket == token
+        && !limitsGrace(item)
         && item.dueMillis <= nowMillis + 10_000) {
       lease(item, 10_000);
     }
@@ -814,6 +831,10 @@ final class ReferenceZone {
     setIf(given.hasMaxAttempts(), settings::setMaxAttempts, given.getMaxAttempts());
     setIf(given.hasBackoffMs(), settings::setBackoffMs, given.getBackoffMs());
     setIf(given.hasMaxBackoffMs(), settings::setMaxBackoffMs, given.getMaxBackoffMs());
+    setIf(given.hasRequeueGraceMs(), settings::setRequeueGraceMs, given.getRequeueGraceMs());
+    if (settings.getRequeueGraceMs() == Limits.EXACT_INTEGER) {
+      settings.clearRequeueGraceMs();
+    }
     setIf(given.hasOnOverdue(), settings::setOnOverdue, given.getOnOverdue());
     queue(given.getQueue()).setSettings(settings);
     usedMillis.put(given.getQueue(), nowMillis);

@@ -13,12 +13,16 @@ import static io.viewq.state.tasks.TestBoard.task;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.viewq.protocol.Limits;
+import io.viewq.protocol.ZonePrefix;
 import io.viewq.protocol.wire.ClaimedTask;
 import io.viewq.protocol.wire.Configure;
 import io.viewq.protocol.wire.Extend;
 import io.viewq.protocol.wire.OnOverdue;
 import io.viewq.rows.Table;
+import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class TimersTest {
   private static final long KEEP_FINISHED_MILLIS = 1_000;
@@ -57,6 +61,64 @@ class TimersTest {
     board.apply(Extend.newBuilder().setTask("a").setToken(claim.getToken()).setLeaseMs(10));
     assertThat(board.state("a")).isEqualTo(CLAIMED);
     assertThat(board.board.nextTimerMillis()).isEqualTo(112);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, false", "0, true", "500, false", "500, true"})
+  void aGraceLimitsTheWaitForHoldersAndAfterAnOutage(long graceMillis, boolean hadOutage) {
+    board.apply(Configure.newBuilder().setQueue("patient").setOnOverdue(OnOverdue.REQUEUE));
+    board.apply(
+        Configure.newBuilder()
+            .setQueue("pick")
+            .setOnOverdue(OnOverdue.REQUEUE)
+            .setRequeueGraceMs(graceMillis));
+    board.enqueue("patient", task("p"));
+    board.enqueue("pick", task("a"));
+    board.apply(claimOf("patient").setLeaseMs(10));
+    ClaimedTask claim = takeFor(10);
+    board.board.putOff("zone", List.of(new Hold("a", claim.getToken())), board.version, 0);
+    board.board.holdLeasesUntil(hadOutage ? 30_000 : 0);
+
+    runTimersWhileHoldersWait(10 + graceMillis);
+    assertThat(board.state("a")).isEqualTo(CLAIMED);
+    assertThat(board.board.nextTimerMillis()).isEqualTo(11 + graceMillis);
+    board.restart();
+    runTimersWhileHoldersWait(11 + graceMillis);
+
+    assertThat(board.state("a")).isEqualTo(READY);
+    assertThat(board.state("p")).isEqualTo(CLAIMED);
+  }
+
+  @Test
+  void aGraceDoesNotEndInAQuarantine() {
+    board.apply(
+        Configure.newBuilder()
+            .setQueue("pick")
+            .setOnOverdue(OnOverdue.REQUEUE)
+            .setRequeueGraceMs(0));
+    board.enqueue("pick", task("a"));
+    takeFor(10);
+    board.beginEra(1);
+    board.board.holdLeasesUntil(30_000);
+
+    board.pass(1_000);
+    assertThat(board.state("a")).isEqualTo(CLAIMED);
+    board.board.resume(ZonePrefix.of(""));
+    board.pass(1);
+
+    assertThat(board.state("a")).isEqualTo(READY);
+  }
+
+  private void runTimersWhileHoldersWait(long nowMillis) {
+    board.nowMillis = nowMillis;
+    board.board.beginEntry();
+    board.board.runTimers(
+        board.version,
+        nowMillis,
+        nowMillis,
+        RequeuesDue.by(0),
+        Integer.MAX_VALUE,
+        /* mayPurge= */ true);
   }
 
   @Test
