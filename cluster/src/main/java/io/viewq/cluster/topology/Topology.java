@@ -345,7 +345,20 @@ public record Topology(
   }
 
   public Optional<Member> find(NodeId node) {
-    return nodes.stream().filter(member -> member.node().equals(node)).findFirst();
+    // Two maps are compared node by node, which a scan would make quadratic.
+    int low = 0;
+    int high = nodes.size();
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      if (nodes.get(middle).node().compareTo(node) < 0) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low < nodes.size() && nodes.get(low).node().equals(node)
+        ? Optional.of(nodes.get(low))
+        : Optional.empty();
   }
 
   /** Whether it has the node that the other map means by that name. */
