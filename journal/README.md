@@ -63,7 +63,7 @@ Start with [the flush](decisions/flush-and-primary-partition.md), [operation IDs
 
 ### Speed and overload
 
-- [A beat for the ordering thread](decisions/beat.md)
+- [A beat for the ordering thread, and rounds only for fleets](decisions/beat.md)
 - [A heap that follows the live data](decisions/heap-follows-live-data.md)
 - [Bulk load](decisions/bulk-load.md)
 - [Carrying busy rows across checkpoints](decisions/carried-rows.md)

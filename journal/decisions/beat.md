@@ -1,4 +1,4 @@
-# A beat for the ordering thread
+# A beat for the ordering thread, and rounds only for fleets
 
 Topic: Speed and overload
 
@@ -28,27 +28,43 @@ CPU is µs an operation on the apply, ordering, client and log threads of all no
 Nearly all lie on one line, at 30 to 40 µs for each millisecond. Pacing the reads alone gains little, because every other wake-up still sends what is owed.
 And they need the nodes' clocks to agree within a fraction of a millisecond, which one machine gives for nothing.
 
-## The design
+## One beat: built, and taken out
 
-There is one period (`Beat`). The ordering thread makes one pass in each, whatever arrives, and the client threads read 0.45 ms before it. Timers and replies do not wait.
-A pass carries the appends of one beat, the acknowledgements of the last and the news of the one before. So each peer gets one write a beat and the log one sync, and `SyncPace` is gone.
+Commit 352f8ff8 has one period, of 1.2 ms. The ordering thread makes one pass in each, whatever arrives, and the client threads read 0.45 ms before it.
+A pass carries the appends of one beat, the acknowledgements of the last and the news of the one before. So each peer gets one write a beat and the log one sync, and no clocks need agree.
 
-The period is 1.2 ms, in which a pass and a quick sync fit. An entry is then stable two beats after it was sent, if two followers beat between the sequencer's beats. Separate machines mostly do so by chance, and on one machine the nodes' numbers spread them.
-It uses the monotonic clock, and needs no agreement. From 1,500 to 3,000 requests a second on a node it is 0.6 ms, and from 30,000 there is none.
+I expected an entry to be stable after two beats, and so a wait of 3.8 ms. A first run, on a host that took seven cores, seemed to bear that out: the wait rose by about 1 ms, from 8.4. A calm host did not.
 
-Each step of a flush now waits for up to a beat on a busy node. The failure detector has its own thread, and no beat.
+| variant | CPU | ordering | log | passes | writes | syncs | wait, ms | 256 devices in a closed loop, thousands a second |
+|---|---|---|---|---|---|---|---|---|
+| No rounds and no beat | | | | | | | | **89** |
+| Rounds of 1.8 ms | 337 | 102 | 26 | 5,369 | 7,451 | 815 | 3.7 | 65 |
+| A beat of 1 ms | 282 | 61 | 23 | 991 | 3,833 | 808 | 4.9 | 49 |
+| 1.2 ms | 270 | 55 | 21 | 830 | 3,258 | 737 | 5.4 | 47 |
+| 1.2 ms, and replies wait for the next read | 265 | 56 | 21 | 829 | 3,239 | 699 | 6.0 | |
+| 1.5 ms | 259 | 51 | 19 | 663 | 2,609 | 600 | 6.5 | |
 
-## Its gain
+The rounds' turns happened to get 27,000 a second, which spreads fixed costs over fewer operations; at 30,000 they would take about 310.
+So the beat saved some 40 µs for 1.7 ms, which is worse than longer rounds, and past 0.4.0's median. The waits fit three beats and more, presumably because a pass and a sync often outlast one.
+It does send 56% fewer packets, and was not timed between real machines, where rounds lose their common clock. It may be the better design there.
 
-With a period of 1.3 ms, on a host that took seven cores, the CPU fell from 322 to 306 and the ordering thread's from 84 to 64. Writes fell from 4,814 to 2,521. The wait rose from 8.4 to 9.5 ms.
+## What stays
+
+| change | gain by itself |
+|---|---|
+| **Rounds only while connections have at most 25 requests a second each** | The closed loop above: 89,000 against 65,000, at 110 µs an operation against 109 |
+| Rounds of 2.4 ms | By the first table, about 17 µs for 0.6 ms |
+
+The first was the surprise. A client that sends its next request at once cannot get more than one through in two rounds, and its requests come in batches by themselves. A connection with 40 ms between requests is not waiting for the node.
+The price is paid by a steady load on a few shared connections. It is answered sooner, and by [earlier figures](request-path.md#pacing) takes about a tenth more CPU.
 
 ## Not taken
 
 | option | why |
 |---|---|
 | A beat at saturation | With 1 and 2 ms the four kinds of thread took 34.4 and 33.6 µs against 34.3, and the rate fell by 1 to 3% |
-| A pass as soon as a sync ends | 10 µs more for 0.45 ms less, on that busy host |
-| Replies wait for the next read | 7 µs less there. But a client that asks again at once would take four beats for each request, not three |
+| A pass as soon as a sync ends | 10 µs more than the plain beat for 0.45 ms less, on the busy host |
+| One sync, 0.7 ms into each round | The best trade in the first table. But a request at a follower, as most are over HTTP, would just miss that sync. Not timed |
 | Holding a pong until the waiting claim before it is answered | Not built. By counts it would save 4 µs |
 | A node's heartbeat in place of waiting clients' pings | Not built. It would save only their reading, about 6 µs, and needs a new revision of the protocol and of both clients |
 | Reading sockets without Netty's pipeline | Not built. In a profile the pipeline and its TLS handler had under 2% of a node, apart from the kernel and BoringSSL |

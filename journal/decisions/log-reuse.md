@@ -32,4 +32,13 @@ An absence begins with nothing lacking, so the log bridges as long a one as befo
 
 ## The gain
 
-Two pairs of runs on a busy host gave 341,000 against 517,000 for 64 queues, and 328,000 against 361,000 for `./viewq bench`. The host took fewer cores in the later run of each pair, so both flatter it.
+One run each of `./viewq bench --warmup 15s --duration 8s`, on a calm host:
+
+| | thousands a second | CPU-µs an operation | syncs a second | a claim's p50 and p99, ms |
+|---|---|---|---|---|
+| Before | 412 | 49.7 | 455 | 9.3; 21 |
+| **With reuse** | 439 | 48.1 | 685 | 8.6; 22 |
+| That, and the store writes out 256 KiB at a time, not 1 MiB | 450 | 47.2 | 698 | 8.4; 22 |
+
+On a busy host, reuse and the smaller writes together took 64 queues from 341,000 to 517,000, but the host also took six cores fewer in the second run.
+The smaller writes were not taken: 2% is within the noise, and a disk with a long round trip would flush more slowly.

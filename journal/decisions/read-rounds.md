@@ -2,7 +2,7 @@
 
 Topic: Speed and overload
 
-[A beat](beat.md) has since replaced the rounds.
+[A later entry](beat.md) keeps the rounds to fleets, and lengthens them.
 
 ## Problem
 

@@ -156,6 +156,11 @@ public final class ClientPorts implements AutoCloseable {
     }
   }
 
+  /** For any thread. */
+  public long openConnections() {
+    return connections.count();
+  }
+
   /** Refuses new connections, and goes on serving the open ones. */
   public void stopAccepting() {
     listeners.forEach(listener -> listener.close().awaitUninterruptibly());

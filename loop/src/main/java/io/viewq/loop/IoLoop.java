@@ -13,12 +13,11 @@ import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.LongSupplier;
 
 /**
  * A thread that works in passes: it reads its sockets, runs its tasks and timers, does the {@link
  * #work} that these caused, and then sends all its {@link #output}. Batches so grow with the load,
- * and only a {@link #setBeat beat} holds anything back.
+ * and no timer holds anything back.
  *
  * <p>Netty logs what a task throws and carries on. This loop reports it as a failure of the node.
  */
@@ -37,7 +36,7 @@ public final class IoLoop implements Scheduler, AutoCloseable {
   private final Queue<Runnable> forNextPass = new ConcurrentLinkedQueue<>();
   private final ThreadProgress passes = new ThreadProgress();
   private final long madeNanos = System.nanoTime();
-  private volatile LongSupplier nanosToNextPass = () -> 0;
+  private long sleepNanos = UNTIL_WOKEN;
   private Runnable afterWork = () -> {};
 
   public IoLoop(String name, Consumer<Throwable> failed) {
@@ -46,13 +45,7 @@ public final class IoLoop implements Scheduler, AutoCloseable {
     thread =
         Threads.create(name, () -> FastThreadLocalThread.runWithFastThreadLocal(this::run), failed);
     netty =
-        new ManualIoEventLoop(
-            thread,
-            loop ->
-                new PacedSockets(
-                    EpollIoHandler.newFactory().newHandler(loop),
-                    () -> nanosToNextPass.getAsLong(),
-                    PacedSockets.Tasks.WITH_THE_NEXT_READ)) {
+        new ManualIoEventLoop(thread, EpollIoHandler.newFactory()) {
           @Override
           protected boolean canBlock() {
             return forNextPass.isEmpty();
@@ -119,12 +112,9 @@ public final class IoLoop implements Scheduler, AutoCloseable {
     new Periodic(MILLISECONDS.toNanos(periodMillis), task).schedule();
   }
 
-  /**
-   * Sets what each pass asks how long to wait for the next, whatever arrives meanwhile. Only timers
-   * come sooner. With 0 it waits for an event instead. For any thread.
-   */
-  public void setBeat(LongSupplier nanosToNextPass) {
-    this.nanosToNextPass = nanosToNextPass;
+  /** Has the next pass begin by then, which is cheaper than a timer. For {@link #afterWork}. */
+  public void wakeWithin(long nanos) {
+    sleepNanos = nanos;
   }
 
   /** Runs a task once, in the same pass as those that next repeat with that period. */
@@ -192,7 +182,8 @@ public final class IoLoop implements Scheduler, AutoCloseable {
       wakeups.flush();
       passes.step();
 
-      netty.run(UNTIL_WOKEN, TASK_NANOS);
+      netty.run(sleepNanos, TASK_NANOS);
+      sleepNanos = UNTIL_WOKEN;
     }
     while (!netty.isTerminated()) {
       netty.runNow();

@@ -11,44 +11,18 @@ import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Has a loop look at its sockets only when its {@link Beat} says. Its timers never wait, and the
- * sockets are read before each, as they are on any loop.
+ * Has a loop look at its sockets only as often as its {@link ReadInterval} says. Its tasks, such as
+ * the sending of replies, never wait. Nor do its timers, and the sockets are read before each, as
+ * they are on any loop.
  */
 final class PacedSockets implements IoHandler {
-  /** When the tasks run that other threads add. */
-  enum Tasks {
-    AT_ONCE,
-    WITH_THE_NEXT_READ
-  }
-
-  /** A loop that slept on its sockets would be woken by the first packet, between two beats. */
-  private static final IoHandlerContext WITHOUT_SLEEPING =
-      new IoHandlerContext() {
-        @Override
-        public boolean canBlock() {
-          return false;
-        }
-
-        @Override
-        public long delayNanos(long nowNanos) {
-          return 0;
-        }
-
-        @Override
-        public long deadlineNanos() {
-          return -1;
-        }
-      };
-
   private final IoHandler sockets;
   private final LongSupplier nanosToNextRead;
-  private final Tasks tasks;
   private @Nullable Wakeups wakeups;
   private long nextReadNanos = System.nanoTime();
   private volatile @Nullable Thread parked;
 
-  PacedSockets(IoHandler sockets, LongSupplier nanosToNextRead, Tasks tasks) {
-    this.tasks = tasks;
+  PacedSockets(IoHandler sockets, LongSupplier nanosToNextRead) {
     this.sockets = sockets;
     this.nanosToNextRead = nanosToNextRead;
   }
@@ -66,18 +40,15 @@ final class PacedSockets implements IoHandler {
     if (!awaitNextRead(context)) {
       return 0;
     }
-    long gapNanos = nanosToNextRead.getAsLong();
-    nextReadNanos = System.nanoTime() + gapNanos;
-    int ready = sockets.run(gapNanos == 0 ? context : WITHOUT_SLEEPING);
+    nextReadNanos = System.nanoTime() + nanosToNextRead.getAsLong();
+    int ready = sockets.run(context);
     owed.flush();
     return ready;
   }
 
   @Override
   public void wakeup() {
-    if (tasks == Tasks.AT_ONCE) {
-      LockSupport.unpark(parked);
-    }
+    LockSupport.unpark(parked);
     sockets.wakeup();
   }
 
@@ -105,7 +76,7 @@ final class PacedSockets implements IoHandler {
   private boolean awaitNextRead(IoHandlerContext context) {
     parked = Thread.currentThread(); // Set before the check: a task that is added after it sees it.
     long leftNanos = nanosLeft(context);
-    if (leftNanos > 0 && (tasks == Tasks.WITH_THE_NEXT_READ || context.canBlock())) {
+    if (leftNanos > 0 && context.canBlock()) {
       LockSupport.parkNanos(leftNanos);
       leftNanos = nanosLeft(context);
     }

@@ -43,10 +43,7 @@ public final class Threads {
       String name, int count, LongSupplier nanosToNextRead) {
     IoHandlerFactory epoll = EpollIoHandler.newFactory();
     return startLoops(
-        name,
-        count,
-        loop ->
-            new PacedSockets(epoll.newHandler(loop), nanosToNextRead, PacedSockets.Tasks.AT_ONCE));
+        name, count, loop -> new PacedSockets(epoll.newHandler(loop), nanosToNextRead));
   }
 
   /** Waits for a thread to end, through interrupts: what it uses is about to be freed. */

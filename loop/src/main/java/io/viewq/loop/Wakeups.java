@@ -30,11 +30,8 @@ public final class Wakeups {
 
   /** Has this thread put its wake-ups off from now on. It must {@link #flush} before it sleeps. */
   static Wakeups ofThisThread() {
-    Wakeups own = OWN.get();
-    if (own == null) {
-      own = new Wakeups();
-      OWN.set(own);
-    }
+    Wakeups own = new Wakeups();
+    OWN.set(own);
     return own;
   }
 

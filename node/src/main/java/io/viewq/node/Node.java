@@ -18,8 +18,9 @@ import io.viewq.cluster.security.TokenVerifier;
 import io.viewq.cluster.topology.Member;
 import io.viewq.group.Clock;
 import io.viewq.group.View;
-import io.viewq.loop.Beat;
 import io.viewq.loop.IoLoop;
+import io.viewq.loop.ReadInterval;
+import io.viewq.loop.SyncPace;
 import io.viewq.loop.SystemClock;
 import io.viewq.loop.Threads;
 import io.viewq.node.backup.LastBackups;
@@ -56,6 +57,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.time.InstantSource;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.SplittableRandom;
@@ -242,10 +244,11 @@ public final class Node implements AutoCloseable {
     backend = new NodeBackend(host, router, context, directory, tokens, relaying, backups, relay);
 
     closers.push(PeerPort.open(identity, this::acceptorFor, failed)::close);
-    Beat beat = new Beat(host::requests, System::nanoTime, config.self().number());
-    ordering.setBeat(beat::nanosToNextPass);
+    ReadInterval interval = new ReadInterval(host::requests, InstantSource.system());
+    SyncPace syncs = new SyncPace(interval::nanos, System::nanoTime, ordering::wakeWithin);
+    storage.directory().log().setPace(syncs::tryBegin);
     EventLoopGroup loops =
-        Threads.startPacedLoops("client", sizing.clientThreads(), beat::nanosToNextRead);
+        Threads.startPacedLoops("client", sizing.clientThreads(), interval::nanosToNextRead);
     closers.push(() -> loops.shutdownGracefully(0, 0, MILLISECONDS).awaitUninterruptibly());
     Address address = config.address();
     String listenHost = config.local(address.port()).getHostString();
@@ -265,6 +268,7 @@ public final class Node implements AutoCloseable {
     ClientPorts.Secured secured =
         security == null ? null : new ClientPorts.Secured(security, sizing.handshakeThreads());
     clientPorts = ClientPorts.open(listenHost, address.port(), backend, metrics, loops, secured);
+    interval.countConnectionsWith(clientPorts::openConnections);
 
     runtime.start();
     relay.start();

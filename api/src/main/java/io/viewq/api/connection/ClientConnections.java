@@ -46,6 +46,7 @@ public final class ClientConnections {
 
   private final EventExecutor acceptor;
   private final Clock clock;
+  private final SharedBudget open;
   private final ConnectionSlots seats;
   private final IdentityHashMap<EventExecutor, Loop> loops = new IdentityHashMap<>();
 
@@ -57,7 +58,7 @@ public final class ClientConnections {
       HolderWaits holders,
       Clock clock) {
     this.threads = threads;
-    SharedBudget open = new SharedBudget(limits.connections());
+    open = new SharedBudget(limits.connections());
     SharedBudget buffers = new SharedBudget(limits.bufferedBytes());
     ReplyBacklog backlog = new ReplyBacklog(limits.replyBytes());
     metrics = new PortMetrics(registry, open, buffers);
@@ -127,6 +128,11 @@ public final class ClientConnections {
 
   Loop loopOn(EventExecutor thread) {
     return requireNonNull(loops.get(thread));
+  }
+
+  /** Returns how many are open. For any thread. */
+  public long count() {
+    return open.used();
   }
 
   /** Has each connection end what a token that is no longer good has begun. For any thread. */

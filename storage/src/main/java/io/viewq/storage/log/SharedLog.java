@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 
 /**
@@ -41,6 +42,7 @@ public final class SharedLog {
   private final NavigableMap<Integer, GroupJournal> journals = new TreeMap<>();
   private long droppedJournals;
 
+  private BooleanSupplier mayBeginBatch = () -> true;
   private boolean writing;
   private boolean callingBack;
   private long choresMillis = Long.MIN_VALUE;
@@ -81,6 +83,13 @@ public final class SharedLog {
     index
         .groups()
         .forEach(group -> journals.put(group.group(), new GroupJournal(group, queue, host)));
+  }
+
+  /**
+   * Sets what is asked before each batch. If it says no, the host must soon {@link #commit} again.
+   */
+  public void setPace(BooleanSupplier mayBeginBatch) {
+    this.mayBeginBatch = mayBeginBatch;
   }
 
   /** Returns a group's journal, the same one each time. */
@@ -130,7 +139,10 @@ public final class SharedLog {
     }
     pendingBytes = queue.sizeBytes();
     boolean mayWrite = !outOfSpace || choresDue;
-    if (!writing && (queue.sizeBytes() > 0 || isDemanded) && mayWrite) {
+    if (!writing
+        && (queue.sizeBytes() > 0 || isDemanded)
+        && mayWrite
+        && mayBeginBatch.getAsBoolean()) {
       chain.placeFor(BatchHeader.batchBytes(queue.sizeBytes())).ifPresent(this::startBatch);
     }
     if (!callingBack && queue.canCallBack()) {
