@@ -106,9 +106,11 @@ class PromoteTest extends InProcessClusterScenario {
     awaitFenced();
     cluster.crash(2);
     cluster.start(2);
-    succeed(cluster.viewq("resume --site=wh01"));
+    awaitFenced();
     await(() -> cluster.get(2, "/v1/node/report").path("copies").size() == 3);
 
+    succeed(cluster.viewq("standby promote wh01 --to=wh01 --dry-run"));
+    succeed(cluster.viewq("resume wh01-a"));
     assertFails("standby promote wh01 --to=wh01 --yes", ExitCode.REFUSED, "--force");
     assertThat(keptOfZone("standby promote wh01 --to=wh01 --yes --force --json")).isEqualTo(kept);
 

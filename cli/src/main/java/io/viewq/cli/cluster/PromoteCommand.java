@@ -78,7 +78,9 @@ final class PromoteCommand extends DirectoryCommand {
       finish(directory, before);
       return;
     }
-    plan.get().requirePossible(mayStartEmpty, force);
+    try (ViewqClient client = cluster.client()) {
+      plan.get().requirePossible(client, mayStartEmpty, force);
+    }
     if (dryRun) {
       output.print(
           plan.get().summary(),

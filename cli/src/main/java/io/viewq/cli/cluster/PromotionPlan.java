@@ -12,6 +12,7 @@ import io.viewq.admin.nodes.HeldCopies;
 import io.viewq.admin.nodes.Nodes;
 import io.viewq.admin.text.Terminal;
 import io.viewq.cli.text.Table;
+import io.viewq.client.ViewqClient;
 import io.viewq.cluster.topology.Fence;
 import io.viewq.cluster.topology.Fences;
 import io.viewq.cluster.topology.GroupSplit;
@@ -21,9 +22,16 @@ import io.viewq.cluster.topology.Member;
 import io.viewq.cluster.topology.Proposal;
 import io.viewq.cluster.topology.Topology;
 import io.viewq.group.NodeId;
+import io.viewq.protocol.Limits;
+import io.viewq.protocol.wire.Found;
+import io.viewq.protocol.wire.QuarantineInfo;
+import io.viewq.protocol.wire.Search;
+import io.viewq.protocol.wire.Sought;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -45,6 +53,8 @@ record PromotionPlan(
     Health health,
     List<NodeId> absent,
     HeldCopies copies) {
+  private static final Duration TIMEOUT = Duration.ofSeconds(30);
+
   /** What {@code --dry-run --json} prints. */
   record Summary(String site, String to, List<Source> groups) {}
 
@@ -97,13 +107,12 @@ record PromotionPlan(
     return new MapChange.Promote(site, place, before.version(), absent, completeAtMillis);
   }
 
-  void requirePossible(boolean mayStartEmpty, boolean force) {
+  void requirePossible(ViewqClient client, boolean mayStartEmpty, boolean force) {
     List<Health.Group> serving =
         health.groups().stream()
             .filter(it -> it.serves() && groups().contains(it.group()))
             .toList();
-    List<Integer> working =
-        serving.stream().filter(it -> !it.quarantined()).map(Health.Group::group).toList();
+
     if (!isUndo() && (!serving.isEmpty() || groups().isEmpty())) {
       throw new CommandException(
           ExitCode.REFUSED,
@@ -115,10 +124,12 @@ record PromotionPlan(
                       : " groups "
                           + Terminal.ranges(serving.stream().map(Health.Group::group).toList()),
                   place));
-    } else if (!working.isEmpty() && !force) {
+    }
+    List<Integer> working = force ? List.of() : resumedAmong(serving, client);
+    if (!working.isEmpty()) {
       throw new CommandException(
           ExitCode.REFUSED,
-          "groups %s have been resumed, so the work since the promotion would be lost, and nothing was changed. 'viewq standby discard' and 'viewq standby switch' keep that. To give it up, add --force"
+          "zones of groups %s have been resumed, so the work since the promotion would be lost, and nothing was changed. 'viewq standby discard' and 'viewq standby switch' keep that. To give it up, add --force"
               .formatted(Terminal.ranges(working)));
     }
     List<Integer> outnumbered =
@@ -136,6 +147,26 @@ record PromotionPlan(
           "%s has no copy of groups %s, so nothing was changed.%s Only to give up their tasks, add --start-empty"
               .formatted(place, Terminal.ranges(lacking), hintAtAbsent()));
     }
+  }
+
+  /** A group counts if any of its zones has been resumed, or if it does not say. */
+  private static List<Integer> resumedAmong(List<Health.Group> serving, ViewqClient client) {
+    List<Integer> resumed = new ArrayList<>(serving.stream().map(Health.Group::group).toList());
+    Search.Builder search =
+        Search.newBuilder().setSought(Sought.QUARANTINES).setLimit(Limits.TASKS_PER_REQUEST);
+    while (!resumed.isEmpty()) {
+      Found page = client.search(search.build()).deadline(TIMEOUT).run();
+      resumed.removeAll(
+          page.getQuarantinesList().stream()
+              .filter(it -> it.getResumedPrefixesCount() == 0)
+              .map(QuarantineInfo::getGroup)
+              .toList());
+      if (!page.hasNext()) {
+        break;
+      }
+      search.setAfter(page.getNext());
+    }
+    return resumed;
   }
 
   private String hintAtAbsent() {

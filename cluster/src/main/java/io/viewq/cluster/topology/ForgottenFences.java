@@ -21,6 +21,18 @@ public record ForgottenFences(Topology present, Topology older) {
     Topology next = map;
     for (Site site : sites()) {
       List<Placement> groups = new ArrayList<>(next.groups());
+      // One that had kept its majority in the middle of a move must not go on to the lost place.
+      Pool.numbersOf(older, site.name()).stream()
+          .filter(
+              group ->
+                  isSameGroup(group)
+                      && older.group(group).target().stream()
+                          .allMatch(it -> present.lists(it, older)))
+          .forEach(
+              group ->
+                  groups.set(
+                      group,
+                      groups.get(group).towards(older.group(group).target()).withoutStrayStep()));
       groupsOf(site).forEach(group -> groups.set(group, older.group(group)));
       next =
           next.withGroups(groups)

@@ -2,7 +2,12 @@ package io.viewq.simulator.cluster;
 
 import io.viewq.cluster.config.NodeConfig;
 import io.viewq.cluster.topology.Topology;
+import io.viewq.group.Application;
+import io.viewq.group.Checkpoint;
+import io.viewq.group.GroupConfig;
 import io.viewq.group.NodeId;
+import io.viewq.group.local.Environment;
+import io.viewq.group.replica.Replica;
 import io.viewq.node.directory.Directory;
 import io.viewq.node.directory.FoundingPermit;
 import io.viewq.node.directory.MapCache;
@@ -87,6 +92,22 @@ final class ProcessDirectory {
   /** The checkers of a group's history count on one machine for each name, and so stay out. */
   ReplicaTap tap() {
     return new ReplicaTap() {
+      @Override
+      public Replica start(
+          int group,
+          GroupConfig replica,
+          Environment environment,
+          Application application,
+          Checkpoint saved) {
+        return new Replica(
+            replica, environment, new DurableSnapshots(application, node.stores, group), saved);
+      }
+
+      @Override
+      public Application applicationOfCopy(int group, Application application, Checkpoint saved) {
+        return new DurableSnapshots(application, node.stores, group);
+      }
+
       @Override
       public void failed(int group, ApplyFailure failure) {
         throw new IllegalStateException(failure.thrown());

@@ -15,8 +15,10 @@ import io.viewq.group.flush.Consent;
 import io.viewq.simulator.cluster.Node;
 import io.viewq.simulator.core.Dice;
 import io.viewq.simulator.core.World;
+import io.viewq.simulator.directory.DirectoryStory.OldCopies;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 
 /**
  * A site with a standby is lost or cut off while zones move, split or switch. The operator promotes
@@ -26,6 +28,7 @@ public final class PromotionRun {
   private static final int SETTLE_MILLIS = 20_000;
 
   private final Dice dice;
+  private final boolean hasDirectoryApart;
   private final PromotionStory story;
   private final Operator operator;
   private final Machines machines;
@@ -33,7 +36,8 @@ public final class PromotionRun {
 
   public PromotionRun(World world) {
     dice = world.newDice();
-    story = new PromotionStory(world, dice.chance(0.5) ? "" : "north");
+    hasDirectoryApart = dice.chance(0.5);
+    story = new PromotionStory(world, hasDirectoryApart ? "" : "north");
     operator = story.operator;
     machines = story.machines;
   }
@@ -67,14 +71,45 @@ public final class PromotionRun {
     disturb();
     machines.runFor(dice.spread(10, 10_000));
 
+    Optional<OldCopies> forgetful =
+        mayLoseDirectory() && dice.chance(0.25)
+            ? Optional.of(story.story.copy())
+            : Optional.empty();
     Optional<Fence> fence = story.promote(losesOrigin ? place : other);
     if (fence.isEmpty()) {
       bringBack(old);
-    } else {
+    } else if (forgetful.isEmpty() || isRemembered(fence.get(), forgetful.get(), old)) {
       followPromotion(fence.get(), old, isDestroyed);
     }
     story.recoverOtherGroups();
     operator.awaitSettled(SETTLE_MILLIS);
+  }
+
+  /** Whether its machines have no site, and no seat in a group that is leaving them. */
+  private boolean mayLoseDirectory() {
+    Topology map = operator.map();
+    return hasDirectoryApart
+        && map.directoryReplicas().stream()
+            .flatMap(it -> map.groupsOf(it).stream())
+            .allMatch(it -> map.siteOf(it).isEmpty());
+  }
+
+  /** Has the directory forget the promotion, and returns whether it has then taken that back. */
+  private boolean isRemembered(Fence fence, OldCopies before, List<Node> old) {
+    if (dice.chance(0.5)) {
+      story.recover(fence);
+    }
+    machines.runFor(dice.spread(1_000, 3_000));
+    story.story.forget(before, Set.of());
+    bringBack(old);
+    boolean isBack =
+        Fences.of(operator.map(), SITE).stream().anyMatch(it -> it.version() == fence.version());
+    machines.world.trace().reach(isBack ? "promotion taken back" : "promotion forgotten");
+    if (!isBack) {
+      story.recoverOtherGroups();
+      story.requireKept(copied);
+    }
+    return isBack;
   }
 
   private void followPromotion(Fence fence, List<Node> old, boolean isDestroyed) {
@@ -94,8 +129,13 @@ public final class PromotionRun {
       story.requireKept(copied);
       workOnBothSides(old);
     }
+    boolean isRebuilt = isDestroyed && fence.place().equals(SITE) && dice.chance(0.5);
+    if (isRebuilt) {
+      operator.replaceSite(SITE, REPLICAS).forEach(Node::start);
+    }
     bringBack(old);
     if (!isUndoneAtOnce
+        && !isRebuilt
         && Fences.of(operator.map(), SITE).stream()
             .flatMap(it -> it.nodes().stream())
             .allMatch(it -> operator.map().find(it).isPresent())) {
@@ -104,13 +144,21 @@ public final class PromotionRun {
     if (!isDestroyed && !isUndoneAtOnce) {
       story.requireGapIsKept(fence);
     }
+    List<Node> away = List.of();
     if (isUndoneAtOnce || (!isDestroyed && dice.chance(0.4))) {
+      if (dice.chance(0.3) && operator.awaitSettled(SETTLE_MILLIS)) {
+        away = story.machinesAt(fence.place().equals(SITE) ? HOST : SITE);
+        machines.cutOff(away);
+      }
       undo(fence);
     }
     story.vouch();
     story.resume();
     disturb();
     story.discard();
+    if (!away.isEmpty()) {
+      bringBack(away);
+    }
     if (dice.chance(0.5) && story.awaitCurrent()) {
       var _ = operator.change(new MapChange.SwitchSite(SITE, SITE));
     }
