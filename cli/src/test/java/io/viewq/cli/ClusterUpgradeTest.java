@@ -44,16 +44,38 @@ class ClusterUpgradeTest {
   }
 
   @Test
-  void cursorsThatTheLastReleaseCannotReadComeOnlyWithLevel3() throws Exception {
+  void cursorsAndLocksThatTheLastReleaseCannotReadComeOnlyWithLevel3() throws Exception {
     try (RunningSample running = RunningSample.start("0.4.0", scratch);
         SampleClient client =
             new SampleClient(running.cluster.directory(), running.cluster.node("n1").address())) {
       String ofAll = nextOf(client, "/v1/events?after=now");
       String ofZone = nextOf(client, "/v1/zones/z/events?after=now");
       assertThat(List.of(ofAll, ofZone)).allMatch(cursor -> cursor.startsWith("e1"));
+      String session =
+          client
+              .ask(SampleClient.Question.post("/v1/zones/z/sessions", "", "{}"))
+              .body()
+              .required("session")
+              .asString();
+      List<SampleClient.Question> aisles =
+          List.of(
+              SampleClient.Question.post(
+                  "/v1/zones/z/configure", session + ":1", "{\"lock\": \"a\", \"capacity\": 2}"),
+              SampleClient.Question.post(
+                  "/v1/zones/z/enqueue",
+                  session + ":2",
+                  "{\"queue\": \"q\", \"tasks\": [{\"payload\": 1, \"locks\": [\"a\"]}]}"));
+      for (SampleClient.Question write : aisles) {
+        SampleClient.Answer refusal = client.ask(write);
+        assertThat(refusal.status()).isEqualTo(400);
+        assertThat(refusal.body().toString()).contains("viewq cluster upgrade");
+      }
 
       running.steps.raiseTo(Program.CURRENT.highestLevel());
 
+      for (SampleClient.Question write : aisles) {
+        assertThat(client.ask(write).status()).isEqualTo(200);
+      }
       assertThat(nextOf(client, "/v1/events?after=" + ofAll)).startsWith("e2");
       assertThat(nextOf(client, "/v1/zones/z/events?after=" + ofZone)).startsWith("e2");
     }

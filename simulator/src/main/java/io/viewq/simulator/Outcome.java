@@ -50,6 +50,12 @@ public record Outcome(
   /** The seeds from this one on run the real directory, and promote a standby. */
   public static final long FIRST_SEED_WITH_PROMOTIONS = 5_000_000_000L;
 
+  /**
+   * So far into each range that does not run the directory, a hundred million seeds have aisles.
+   */
+  public static final long AISLES_OFFSET = 400_000_000;
+
+  private static final long SEEDS_WITH_AISLES = 100_000_000;
   private static final int TRACE_LEAD_MILLIS = 3_000;
 
   /** Runs the cluster, clients and faults that the seed draws. */
@@ -84,6 +90,10 @@ public record Outcome(
     Simulation simulation = new Simulation(world, setup, Habits.draw(dice));
     Cluster cluster = simulation.cluster();
     Workload workload = new Workload(simulation.clients());
+    long intoAisles = seed % FIRST_SEED_WITH_SITES - AISLES_OFFSET;
+    if (intoAisles >= 0 && intoAisles < SEEDS_WITH_AISLES) {
+      workload.addAisles();
+    }
     Nemesis nemesis = new Nemesis(world, cluster, workload::feed);
     cluster.nodes().forEach(Node::start);
     workload.start();

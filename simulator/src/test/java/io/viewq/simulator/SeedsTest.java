@@ -27,6 +27,8 @@ final class SeedsTest {
     long withPromotions = Outcome.FIRST_SEED_WITH_PROMOTIONS;
     return Stream.of(
             LongStream.rangeClosed(1, 100),
+            LongStream.range(0, 8).map(i -> Outcome.AISLES_OFFSET + i),
+            LongStream.range(0, 4).map(i -> withSplits + Outcome.AISLES_OFFSET + i),
             LongStream.range(withSites, withSites + 12),
             LongStream.range(withSplits, withSplits + 16),
             LongStream.range(withDirectory, withDirectory + 24),

@@ -2,6 +2,7 @@ package io.viewq.cli.zone;
 
 import io.viewq.admin.text.Terminal;
 import io.viewq.cli.text.Table;
+import io.viewq.protocol.LockFields;
 import io.viewq.protocol.wire.Event;
 import java.io.PrintWriter;
 import java.util.List;
@@ -48,7 +49,7 @@ public final class EventText {
     add(line, "attempt", event.getAttempt() == 0 ? "" : Integer.toString(event.getAttempt()));
     add(line, "worker", event.getWorker());
     add(line, "by", event.getBy().equals(event.getWorker()) ? "" : event.getBy());
-    add(line, "lock", event.getLock());
+    add(line, "lock", String.join(",", LockFields.of(event)));
     add(line, "tag", event.getTag());
     add(line, "reason", event.getReason());
     add(line, "result", ReplyText.shortened(event.getResult().toStringUtf8()));

@@ -59,6 +59,13 @@ public final class FaultsCommand implements Callable<Integer> {
   private long seed = ThreadLocalRandom.current().nextInt(Integer.MAX_VALUE);
 
   @Option(
+      names = "--load",
+      paramLabel = "pallets|aisles",
+      description =
+          "With aisles, tasks have several locks, whose capacities keep changing. That needs level 3 (default: pallets).")
+  private Load load = Load.PALLETS;
+
+  @Option(
       names = "--rate",
       paramLabel = "N",
       description = "Requests a second, at most (default: ${DEFAULT-VALUE}).")
@@ -97,6 +104,11 @@ public final class FaultsCommand implements Callable<Integer> {
 
   @ArgGroup(exclusive = false, heading = "%nOr a running cluster, if one of these is given:%n")
   private @Nullable ClusterOptions running;
+
+  enum Load {
+    PALLETS,
+    AISLES
+  }
 
   /** The options of a temporary cluster. */
   static final class Temporary {
@@ -181,7 +193,8 @@ public final class FaultsCommand implements Callable<Integer> {
 
   private FaultRun.Plan plan() {
     try {
-      return new FaultRun.Plan(seed, duration, new Traffic.Load(zones, devices, rate));
+      return new FaultRun.Plan(
+          seed, duration, new Traffic.Load(zones, devices, rate, load == Load.AISLES));
     } catch (IllegalArgumentException e) {
       throw usage(String.valueOf(e.getMessage()));
     }

@@ -66,6 +66,9 @@ public final class HttpReplies {
       case GET_LOCK -> {
         LockInfo.Builder lock = LockInfo.newBuilder().setLock(string(body, "lock"));
         body.optional("task").ifPresent(task -> lock.setTask(task(task)));
+        body.optional("capacity").ifPresent(it -> lock.setCapacity(it.intValue()));
+        body.optional("held").ifPresent(it -> lock.setHeld(it.intValue()));
+        body.path("holders").forEach(task -> lock.addHolders(task(task)));
         reply.setLock(lock);
       }
       case READ_EVENTS -> reply.setEvents(events(body));
@@ -138,6 +141,7 @@ public final class HttpReplies {
     json.optional("by").ifPresent(it -> event.setBy(it.stringValue()));
     json.optional("tag").ifPresent(it -> event.setTag(it.stringValue()));
     json.optional("lock").ifPresent(it -> event.setLock(it.stringValue()));
+    json.path("locks").forEach(it -> event.addLocks(it.stringValue()));
     json.optional("reason").ifPresent(it -> event.setReason(it.stringValue()));
     json.optional("result")
         .ifPresent(it -> event.setResult(ByteString.copyFrom(JSON.writeValueAsBytes(it))));
@@ -161,6 +165,11 @@ public final class HttpReplies {
     if (body.has("paused")) {
       reply.setConfigured(
           Configured.newBuilder().setQueue(string(body, "queue")).setSettings(settings(body)));
+    } else if (body.has("capacity")) {
+      reply.setConfigured(
+          Configured.newBuilder()
+              .setLock(string(body, "lock"))
+              .setCapacity(body.required("capacity").intValue()));
     } else if (body.path("tasks").path(0).has("created")) {
       reply.setEnqueued(
           Enqueued.newBuilder().addAllTasks(list(body, "tasks", HttpReplies::enqueued)));
@@ -214,6 +223,7 @@ public final class HttpReplies {
             .setToken(number(task, "token"))
             .setLeaseMs(number(task, "lease_ms"));
     task.optional("lock").ifPresent(lock -> claim.setLock(lock.stringValue()));
+    task.path("locks").forEach(lock -> claim.addLocks(lock.stringValue()));
     task.optional("tag").ifPresent(tag -> claim.setTag(tag.stringValue()));
     task.optional("resumed").ifPresent(count -> claim.setResumed(count.intValue()));
     task.optional("enqueued_at")
@@ -238,6 +248,7 @@ public final class HttpReplies {
     task.optional("payload").ifPresent(payload -> info.setPayload(text(payload)));
     task.optional("result").ifPresent(result -> info.setResult(text(result)));
     task.optional("lock").ifPresent(lock -> info.setLock(lock.stringValue()));
+    task.path("locks").forEach(lock -> info.addLocks(lock.stringValue()));
     task.optional("holder").ifPresent(holder -> info.setHolder(holder.stringValue()));
     return info.build();
   }

@@ -159,6 +159,7 @@ public final class HttpRequests {
         .put("delay_ms", task.getDelayMs())
         .putIf(task.hasTag(), "tag", task.getTag())
         .putIf(task.hasLock(), "lock", task.getLock())
+        .putIf(task.getLocksCount() > 0, "locks", task.getLocksList())
         .putIf(task.getAfterCount() > 0, "after", task.getAfterList())
         .putIf(task.getOnCancelledValue() != 0, "on_cancelled", word(task.getOnCancelled()))
         .putIf(task.hasReplyTo(), "reply_to", task.getReplyTo());
@@ -181,7 +182,9 @@ public final class HttpRequests {
 
   private static Body body(Configure configure) {
     return new Body()
-        .put("queue", configure.getQueue())
+        .putIf(!configure.hasLock(), "queue", configure.getQueue())
+        .putIf(configure.hasLock(), "lock", configure.getLock())
+        .putIf(configure.hasCapacity(), "capacity", configure.getCapacity())
         .putIf(configure.hasPaused(), "paused", configure.getPaused())
         .putIf(configure.hasLeaseMs(), "lease_ms", configure.getLeaseMs())
         .putIf(configure.hasMaxAttempts(), "max_attempts", configure.getMaxAttempts())

@@ -13,6 +13,7 @@ import io.viewq.protocol.wire.Enqueue;
 import io.viewq.protocol.wire.EnqueuedTask;
 import io.viewq.protocol.wire.Expected;
 import io.viewq.protocol.wire.Extend;
+import io.viewq.protocol.wire.GetLock;
 import io.viewq.protocol.wire.GetQueue;
 import io.viewq.protocol.wire.GetTag;
 import io.viewq.protocol.wire.GetTask;
@@ -36,6 +37,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.stream.Stream;
 
 /** Draws a device's next command or read. Every device is producer, worker and supervisor. */
 final class RandomRequests {
@@ -43,6 +45,7 @@ final class RandomRequests {
   private static final int MAX_HELD = 6;
   private static final int FULL_BACKLOG = 120;
   private static final int LOCKS = 40;
+  private static final int AISLES = 4;
   private static final int IDS_PER_WAVE = 40;
 
   private final Site site;
@@ -61,6 +64,11 @@ final class RandomRequests {
   }
 
   Write.Builder command() {
+    if (site.hasAisles && oneIn(50)) {
+      int capacity = any(List.of(0, 1, 2, 3, 3, 5, 8, 20));
+      return Write.newBuilder()
+          .setConfigure(Configure.newBuilder().setLock(aisle()).setCapacity(capacity));
+    }
     int roll = dice.nextInt(100);
     if (!held.isEmpty() && (roll < 42 || held.size() >= MAX_HELD)) {
       return oneIn(10) ? completeAll() : workOn(held.remove(dice.nextInt(held.size())));
@@ -84,6 +92,9 @@ final class RandomRequests {
 
   Request read(String worker) {
     Request.Builder request = site.request();
+    if (site.hasAisles && oneIn(8)) {
+      return request.setGetLock(GetLock.newBuilder().setLock(aisle())).build();
+    }
     switch (dice.nextInt(9)) {
       case 8 -> request.setGetTag(GetTag.newBuilder().setTag(recentWave()));
       case 0, 1 -> request.setGetTask(GetTask.newBuilder().setTask(site.anyRecent(dice).getId()));
@@ -247,8 +258,14 @@ final class RandomRequests {
       } else if (!oneIn(4)) {
         task.setId(id(queue, site.lastTaskNumber.incrementAndGet()));
       }
-      if (oneIn(3)) {
-        task.setLock("pallet-" + dice.nextInt(LOCKS));
+      if (site.hasAisles && oneIn(2)) {
+        // The limits on tasks that lapse are the model's; see Locks.
+        Stream<String> more =
+            Stream.generate(queue.equals(Site.FLASH) ? this::pallet : this::aisle);
+        task.addAllLocks(
+            Stream.concat(Stream.of(pallet()), more.limit(oneIn(4) ? 2 : 1)).distinct().toList());
+      } else if (oneIn(3)) {
+        task.setLock(site.hasAisles && !queue.equals(Site.FLASH) && oneIn(3) ? aisle() : pallet());
       }
       while (!awaitable.isEmpty() && oneIn(3)) {
         task.addAfter(any(awaitable));
@@ -282,6 +299,14 @@ final class RandomRequests {
       claim.setOrder(ClaimOrder.PRIORITY);
     }
     return (oneIn(2) ? claim.setLeaseMs(leaseMillis()) : claim).build();
+  }
+
+  private String pallet() {
+    return "pallet-" + dice.nextInt(LOCKS);
+  }
+
+  private String aisle() {
+    return "aisle-" + dice.nextInt(AISLES);
   }
 
   private String anyEarlierId(String queue) {

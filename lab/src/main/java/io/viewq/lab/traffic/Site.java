@@ -51,6 +51,9 @@ final class Site {
   /** Whether the cluster takes the fields of that level. */
   final boolean isAtLevel3;
 
+  /** Whether its tasks have several locks, and its aisles a capacity that keeps changing. */
+  final boolean hasAisles;
+
   final List<String> workers = new ArrayList<>();
   final AtomicLong lastTaskNumber = new AtomicLong();
 
@@ -59,7 +62,8 @@ final class Site {
 
   private final AtomicReferenceArray<ClaimedTask> recent = new AtomicReferenceArray<>(REMEMBERED);
 
-  Site(String zone, boolean isAtLevel3) {
+  Site(String zone, boolean isAtLevel3, boolean hasAisles) {
+    this.hasAisles = hasAisles;
     this.isAtLevel3 = isAtLevel3;
     this.zone = zone;
     for (int i = 0; i < REMEMBERED; i++) {

@@ -36,8 +36,9 @@ public final class Traffic implements AutoCloseable {
    * A fleet's size.
    *
    * @param rate the requests a second that it aims for, deliberate retries aside
+   * @param hasAisles whether tasks have several locks, and locks a capacity
    */
-  public record Load(int zones, int devices, int rate) {
+  public record Load(int zones, int devices, int rate, boolean hasAisles) {
     public Load {
       if (zones < 1 || devices < zones || rate < 1) {
         throw new IllegalArgumentException(
@@ -76,7 +77,8 @@ public final class Traffic implements AutoCloseable {
     Duration perRequest = Duration.ofSeconds(load.devices()).dividedBy(load.rate());
     double harmonic = IntStream.rangeClosed(1, load.zones()).mapToDouble(rank -> 1.0 / rank).sum();
     for (int rank = 1; rank <= load.zones(); rank++) {
-      Site site = new Site(prefixes.get((rank - 1) % prefixes.size()) + rank, isAtLevel3);
+      Site site =
+          new Site(prefixes.get((rank - 1) % prefixes.size()) + rank, isAtLevel3, load.hasAisles());
       sites.add(site);
       zones.add(site.zone);
       Request ofZone = site.request().setReadEvents(ReadEvents.getDefaultInstance()).build();

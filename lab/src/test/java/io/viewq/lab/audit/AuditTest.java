@@ -233,6 +233,40 @@ class AuditTest {
   }
 
   @Test
+  void catchesAClaimThatTakesASecondLockThatIsHeld() throws IOException {
+    assertCaught(
+        Rule.LOCK,
+        (s, lie) -> {
+          s.enqueue(task("t").setLock("aisle"));
+          s.enqueue(task("u").addLocks("p").addLocks("aisle"));
+          s.claim("a", grant("t", 1).setLock("aisle"));
+          if (!lie) {
+            s.complete("a", "t", 1);
+          }
+          s.claim("b", grant("u", 2).setLock("p").addLocks("p").addLocks("aisle"));
+        });
+  }
+
+  @Test
+  void catchesAClaimBeyondACapacityAndOneThatLeavesAPlaceUnused() throws IOException {
+    for (Rule rule : List.of(Rule.LOCK, Rule.CLAIM_ORDER)) {
+      assertCaught(
+          rule,
+          (s, lie) -> {
+            s.setCapacity("aisle", lie && rule == Rule.CLAIM_ORDER ? 3 : 2);
+            List.of("t", "u", "v").forEach(id -> s.enqueue(task(id).setLock("aisle")));
+            s.claim("a", grant("t", 1).setLock("aisle"));
+            s.claim("b", grant("u", 2).setLock("aisle"));
+            if (lie && rule == Rule.LOCK) {
+              s.claim("a", grant("v", 3).setLock("aisle"));
+            } else {
+              s.claim("a");
+            }
+          });
+    }
+  }
+
+  @Test
   void catchesADelayThatEndsEarly() throws IOException {
     assertCaught(
         Rule.TIMER,

@@ -118,6 +118,14 @@ final class Story {
         Reply.newBuilder().setCompleted(Completed.getDefaultInstance()));
   }
 
+  void setCapacity(String lock, int capacity) {
+    write(
+        "a",
+        Write.newBuilder().setConfigure(Configure.newBuilder().setLock(lock).setCapacity(capacity)),
+        Reply.newBuilder()
+            .setConfigured(Configured.newBuilder().setLock(lock).setCapacity(capacity)));
+  }
+
   void requeueOverdueTasks() {
     write(
         "a",

@@ -1,5 +1,6 @@
 package io.viewq.simulator.check;
 
+import io.viewq.protocol.LockFields;
 import io.viewq.protocol.wire.Enqueue;
 import io.viewq.protocol.wire.Enqueued;
 import io.viewq.protocol.wire.Event;
@@ -32,7 +33,7 @@ final class StepsChecker extends Checker {
   private final Set<String> blocked = new HashSet<>();
 
   /** What is known of a task that may have got an id that no client has heard. */
-  private record Unnamed(String queue, String tag, String lock) {}
+  private record Unnamed(String queue, String tag, List<String> locks) {}
 
   private final Set<Unnamed> unnamedSteps = new HashSet<>();
 
@@ -75,7 +76,7 @@ final class StepsChecker extends Checker {
       Enqueue enqueue = request.getWrite().getEnqueue();
       for (NewTask task : enqueue.getTasksList()) {
         if (request.getZone().equals(zone) && !task.hasId() && task.getAfterCount() > 0) {
-          unnamedSteps.add(new Unnamed(enqueue.getQueue(), task.getTag(), task.getLock()));
+          unnamedSteps.add(new Unnamed(enqueue.getQueue(), task.getTag(), LockFields.of(task)));
         }
       }
     }
@@ -105,7 +106,8 @@ final class StepsChecker extends Checker {
     String task = event.getTask();
     if (event.getKind() == Kind.ENQUEUED
         && !awaited.containsKey(task)
-        && unnamedSteps.contains(new Unnamed(event.getQueue(), event.getTag(), event.getLock()))) {
+        && unnamedSteps.contains(
+            new Unnamed(event.getQueue(), event.getTag(), LockFields.of(event)))) {
       unjudged.add(task);
     }
     if (event.getKind() == Kind.COMPLETED || event.getKind() == Kind.CANCELLED) {

@@ -35,6 +35,8 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 
 /** Makes up one zone's commands and reads, over few enough names for them to collide. */
 final class Commands {
@@ -44,12 +46,17 @@ final class Commands {
   private final Dice dice;
   private final int largestPayloadBytes;
   private final boolean isAtLevel3;
+
+  /** Whether it may now give tasks several locks, and locks a capacity. */
+  private final BooleanSupplier hasAisles;
+
   private final List<String> tasks = new ArrayList<>(List.of("never-enqueued"));
   private final List<String> steps = new ArrayList<>(List.of("never-enqueued"));
   private int named;
 
   /** Takes whether the cluster is at that level from its start, and so takes every field. */
-  Commands(Dice dice, boolean isAtLevel3) {
+  Commands(Dice dice, boolean isAtLevel3, BooleanSupplier hasAisles) {
+    this.hasAisles = hasAisles;
     this.isAtLevel3 = isAtLevel3;
     this.dice = dice;
     this.largestPayloadBytes = dice.spread(8, 2_000);
@@ -146,7 +153,9 @@ final class Commands {
         steps.add(task.getId());
         task.setOnCancelled(dice.chance(0.4) ? OnCancelled.CONTINUE : OnCancelled.CANCEL);
       }
-      if (dice.chance(0.3)) {
+      if (hasAisles.getAsBoolean() && dice.chance(0.6)) {
+        task.addAllLocks(Stream.generate(this::lock).limit(dice.between(1, 3)).distinct().toList());
+      } else if (dice.chance(0.3)) {
         task.setLock(lock());
       }
       if (dice.chance(0.2)) {
@@ -226,6 +235,11 @@ final class Commands {
   }
 
   private Configure.Builder configure() {
+    if (hasAisles.getAsBoolean() && dice.chance(0.7)) {
+      return Configure.newBuilder()
+          .setLock(lock())
+          .setCapacity(dice.pick(List.of(0, 1, 2, 2, 3, 3)));
+    }
     String queue = queue();
     return Configure.newBuilder()
         .setQueue(queue)

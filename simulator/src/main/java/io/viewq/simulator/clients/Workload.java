@@ -1,6 +1,7 @@
 package io.viewq.simulator.clients;
 
 import io.viewq.group.NodeId;
+import io.viewq.simulator.cluster.EditedRegistry;
 import io.viewq.simulator.core.Dice;
 import io.viewq.state.tasks.LogVersion;
 import java.util.ArrayList;
@@ -18,6 +19,7 @@ public final class Workload {
   private final double idleRate;
   private final List<Feeder> feeders = new ArrayList<>();
   private final boolean readsEvents;
+  private boolean wantsAisles;
   private boolean stopped;
 
   public Workload(Clients clients) {
@@ -41,6 +43,22 @@ public final class Workload {
     readsEvents = false;
   }
 
+  /** Has its devices use several locks and capacities, once the cluster's level allows that. */
+  public void addAisles() {
+    wantsAisles = true;
+  }
+
+  private boolean hasAisles() {
+    if (!wantsAisles) {
+      return false;
+    }
+    int level =
+        clients.cluster.registry() instanceof EditedRegistry registry
+            ? registry.map().level()
+            : clients.cluster.setup().firstProgram().highestLevel();
+    return LogVersion.at(level).isAtLeast(LogVersion.V8);
+  }
+
   public void start() {
     start(clients.cluster.setup().zones());
   }
@@ -54,7 +72,7 @@ public final class Workload {
         LogVersion.at(clients.cluster.setup().firstProgram().highestLevel())
             .isAtLeast(LogVersion.V8);
     List<Commands> commands =
-        zones.stream().map(_ -> new Commands(dice.fork(), isAtLevel3)).toList();
+        zones.stream().map(_ -> new Commands(dice.fork(), isAtLevel3, this::hasAisles)).toList();
     for (int i = 0; i < zones.size(); i++) {
       feeders.add(new Feeder(clients, zones.get(i), commands.get(i)));
     }

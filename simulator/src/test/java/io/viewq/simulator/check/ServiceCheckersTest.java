@@ -7,6 +7,8 @@ import io.viewq.protocol.wire.Changed;
 import io.viewq.protocol.wire.Claim;
 import io.viewq.protocol.wire.ClaimedTask;
 import io.viewq.protocol.wire.Claims;
+import io.viewq.protocol.wire.Configure;
+import io.viewq.protocol.wire.Configured;
 import io.viewq.protocol.wire.Enqueue;
 import io.viewq.protocol.wire.Enqueued;
 import io.viewq.protocol.wire.EnqueuedTask;
@@ -189,6 +191,26 @@ final class ServiceCheckersTest {
     run.apply(claim(), claimed("x", 1));
     run.apply(claim(), claimed("y", 2));
     run.assertBreaks("share a lock", run::finish);
+  }
+
+  @Test
+  void threeHoldersOfAnAisleForTwo() {
+    holdersOfAnAisleForTwo(2).finish();
+    Forgery crowded = holdersOfAnAisleForTwo(3);
+    crowded.assertBreaks("than its capacity", crowded::finish);
+  }
+
+  private static Forgery holdersOfAnAisleForTwo(int holders) {
+    Forgery run = new Forgery(SingleHolderChecker::new);
+    run.apply(
+        Write.newBuilder().setConfigure(Configure.newBuilder().setLock("aisle").setCapacity(2)),
+        Reply.newBuilder().setConfigured(Configured.newBuilder().setLock("aisle").setCapacity(2)));
+    for (int token = 1; token <= holders; token++) {
+      ClaimedTask.Builder task = ClaimedTask.newBuilder().setId("t" + token).setToken(token);
+      task.setLock("p" + token).addLocks("p" + token).addLocks("aisle");
+      run.apply(claim(), Reply.newBuilder().setClaims(Claims.newBuilder().addTasks(task)));
+    }
+    return run;
   }
 
   @Test

@@ -356,10 +356,11 @@ final class Locks {
       save(row);
     }
 
-    /** Lets lanes and branches be parked although it has a place left. */
+    /** Lets lanes and branches be parked although it has a place left, up to that time at most. */
     void keepUntil(long millis) {
       LockRow row = rowToChange();
-      if (row.keptAlarm == null) {
+      if (row.keptAlarm == null || millis < row.keptAlarm.value()) {
+        removeKeptAlarm(row);
         row.keptAlarm = alarms.set(key, millis);
         indexes.add(Keys.keptIn(zone), row.keptAlarm, key);
         save(row);
@@ -540,8 +541,12 @@ final class Locks {
     /** Parks a lane that has an offer. The lock must be full or {@linkplain KeptLocks kept}. */
     void park(TaskQueue queue) {
       budget.spendLane();
-      hide(queue, Linked.row(shown(queue), lanes));
+      LockQueue.Front shown = Linked.row(shown(queue), lanes);
+      hide(queue, shown);
       markParked(queue);
+      if (shown.notice() != null && !isFull()) {
+        keepUntil(shown.notice().rank().readyMillis()); // A more urgent task is ready then.
+      }
     }
 
     private void parkOrShow(TaskQueue queue) {
@@ -575,9 +580,11 @@ final class Locks {
      * A lock that is only kept may let a task pass that is more urgent than those it has stopped.
      */
     private void reopenIfOvertaken(TaskQueue queue, IndexEntry task) {
-      if (isKept()
-          && !isFull()
-          && task.isAt(Linked.row(lane(queue).front(ledger.delaysEndedMillis), lanes).task())) {
+      if (!isKept() || isFull()) {
+        return;
+      }
+      LockQueue.Front front = Linked.row(lane(queue).front(ledger.delaysEndedMillis), lanes);
+      if (task.isAt(front.task()) || front.notice() != null) {
         indexes.remove(parkedLanes(), Rank.ofTicket(queue.number));
         show(queue);
       }

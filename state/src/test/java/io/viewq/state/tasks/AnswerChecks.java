@@ -189,7 +189,7 @@ final class AnswerChecks {
                     it ->
                         it.hasSeveralLocks()
                             && it.allLocks().contains(lock)
-                            && (it.priority < task.priority || task.state == TaskState.DELAYED)));
+                            && it.priority < task.priority));
   }
 
   private void checkCreated(Enqueue.Builder enqueue, Enqueued result) {

@@ -65,13 +65,11 @@ final class ReferenceLocks {
 
   /** Takes the locks that the claim's own completion has freed. */
   boolean mayYield(Item item, Set<String> freed) {
-    // One whose delay has ended behind a kept lock is found within a second.
-    boolean wasDelayed = item.readyMillis == item.dueMillis;
     return lastPlacesOf(item)
         .anyMatch(
             lock ->
                 (freed.contains(lock) && isOutranked(item, lock))
-                    || wanting(lock).anyMatch(it -> wasDelayed || isMoreUrgent(it, item)));
+                    || wanting(lock).anyMatch(it -> isMoreUrgent(it, item)));
   }
 
   boolean mustYield(Item item, Set<String> freed) {

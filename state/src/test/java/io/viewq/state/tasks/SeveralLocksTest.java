@@ -181,6 +181,23 @@ class SeveralLocksTest {
     assertThat(ids(board.claim(3, "pick"))).containsExactly("equal");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aTaskThatNeedNotYieldIsOfferedAsSoonAsItsDelayEnds(boolean comesBeforeTheLockIsKept) {
+    board.enqueue("pick", task("first", "p"));
+    board.take("pick");
+    board.enqueue("pick", task("urgent", "p", "a").setPriority(URGENT), task("routine", "a"));
+    if (!comesBeforeTheLockIsKept) {
+      assertThat(board.claim(1, "pick")).isEmpty();
+    }
+    board.enqueue("pick", task("equal", "a").setPriority(URGENT).setDelayMs(100));
+    assertThat(board.claim(1, "pick")).isEmpty();
+
+    board.pass(101);
+
+    assertThat(ids(board.claim(1, "pick"))).containsExactly("equal");
+  }
+
   @Test
   void aZoneKeepsOnlySoManyLocks() {
     int urgent = KeptLocks.MOST_PER_ZONE + 10;

@@ -46,10 +46,10 @@ final class Board {
   }
 
   final ExpectedEvents events = new ExpectedEvents();
+  final Locks locks = new Locks();
 
   private final Map<String, Task> tasks = new HashMap<>();
   private final Map<String, Queue> queues = new TreeMap<>();
-  private final Map<String, Task> lockHolders = new HashMap<>();
   private final Map<String, Set<Task>> heldByWorker = new HashMap<>();
   private final Map<String, List<Task>> byTag = new HashMap<>();
   private final Map<Long, Span> holdEndsByToken = new HashMap<>();
@@ -92,10 +92,6 @@ final class Board {
       throw new Objection(Rule.RESULT, "nothing enqueued the task " + id);
     }
     return task;
-  }
-
-  @Nullable Task lockHolder(Task task) {
-    return task.lock == null ? null : lockHolders.get(task.lock);
   }
 
   Set<Task> heldBy(String worker) {
@@ -188,9 +184,6 @@ final class Board {
     task.attempt++;
     task.resumed = 0;
     heldBy(worker).add(task);
-    if (task.lock != null) {
-      lockHolders.put(task.lock, task);
-    }
     move(task, CLAIMED, leaseMillis);
     events.add(Kind.CLAIMED, task);
   }
@@ -209,10 +202,10 @@ final class Board {
     if (Task.isHeld(task.state) && !Task.isHeld(state)) {
       holdEndsByToken.put(task.token, now);
       heldBy(task.holder).remove(task);
-      lockHolders.remove(task.lock);
     }
     task.queue.in(task.state).remove(task);
     task.state = state;
+    locks.noteMove(task);
     task.readyFromTick = ++tick;
     task.readyByTick = tick;
     task.queue.in(state).add(task);

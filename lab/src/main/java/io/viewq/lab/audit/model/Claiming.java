@@ -9,9 +9,7 @@ import io.viewq.protocol.wire.ClaimTask;
 import io.viewq.protocol.wire.ClaimedTask;
 import io.viewq.protocol.wire.Failure;
 import io.viewq.protocol.wire.Reply;
-import io.viewq.protocol.wire.TaskState;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -40,9 +38,12 @@ final class Claiming {
             .filter(first -> comesBefore(first, task, claim))
             .ifPresent(Claiming::passedOver);
       }
-      if (task.lock != null && freedLocks.contains(task.lock)) {
-        moreUrgentForLockOf(task, READY).findAny().ifPresent(Claiming::passedOver);
-      }
+      lastPlacesOf(task)
+          .filter(lock -> freedLocks.contains(lock) && withSeveralLocks(lock).findAny().isEmpty())
+          .flatMap(lock -> moreUrgentFor(lock, task))
+          .filter(urgent -> urgent.state == READY)
+          .findAny()
+          .ifPresent(Claiming::passedOver);
       give(task, worker, claim.getLeaseMs(), shown);
     }
     if (given.size() < max) {
@@ -66,14 +67,31 @@ final class Claiming {
 
   private void refused(Task task, Failure failure) {
     board.explain(task, state -> state == failure.getState());
-    Task blocker = Task.isHeld(task.state) ? task : board.lockHolder(task);
+    List<String> full = board.locks.fullOf(task);
+    List<Task> blockers =
+        Task.isHeld(task.state)
+            ? List.of(task)
+            : full.stream().flatMap(lock -> board.locks.holdersOf(lock).stream()).toList();
     boolean holderFits =
         failure.hasHolder()
-            ? blocker != null && blocker.holder.equals(failure.getHolder())
-            : !Task.isHeld(task.state) && (task.state != READY || task.queue.settings.getPaused());
-    if (failure.getCode() != TASK_UNAVAILABLE || failure.getState() != task.state || !holderFits) {
-      throw new Objection(Rule.RESULT, "the task is " + task + ", blocked by " + blocker);
+            ? blockers.stream().anyMatch(it -> it.holder.equals(failure.getHolder()))
+                || (Task.isFinished(task.state) && holdsAnyLockOf(task, failure.getHolder()))
+            : !Task.isHeld(task.state)
+                && (task.state != READY
+                    || task.queue.settings.getPaused()
+                    || full.stream().anyMatch(lock -> board.locks.capacityOf(lock) == 0));
+    if (failure.getCode() != TASK_UNAVAILABLE
+        || failure.getState() != task.state
+        || !holderFits
+        || !full.containsAll(failure.getLocksList())) {
+      throw new Objection(Rule.RESULT, "the task is " + task + ", blocked by " + blockers);
     }
+  }
+
+  private boolean holdsAnyLockOf(Task task, String worker) {
+    return task.locks.stream()
+        .flatMap(lock -> board.locks.holdersOf(lock).stream())
+        .anyMatch(it -> it.holder.equals(worker));
   }
 
   private Task requireAvailable(ClaimedTask shown) {
@@ -84,11 +102,14 @@ final class Claiming {
           Task.isHeld(task.state) ? Rule.SINGLE_HOLDER : Rule.RESULT,
           "%s is not ready, or its queue is paused".formatted(task));
     }
-    Task rival = board.lockHolder(task);
-    if (rival != null) {
-      board.explain(rival, state -> !Task.isHeld(state));
-      if (Task.isHeld(rival.state)) {
-        throw new Objection(Rule.LOCK, "the lock of " + task + " is held by " + rival);
+    for (String lock : board.locks.fullOf(task)) {
+      List<Task> rivals = List.copyOf(board.locks.holdersOf(lock));
+      rivals.forEach(rival -> board.explain(rival, state -> !Task.isHeld(state)));
+      if (board.locks.placesOf(lock) <= 0) {
+        throw new Objection(
+            Rule.LOCK,
+            "the lock %s of %s has a capacity of %d, and is held by %s"
+                .formatted(lock, task, board.locks.capacityOf(lock), rivals));
       }
     }
     return task;
@@ -110,25 +131,43 @@ final class Claiming {
   }
 
   /** Returns the tasks to which a {@code next} leaves the task's lock once they are ready. */
-  private Stream<Task> moreUrgentForLockOf(Task task, TaskState state) {
-    return board.queues().stream()
-        .filter(queue -> !queue.equals(task.queue) && !queue.settings.getPaused())
-        .flatMap(queue -> queue.in(state).stream())
-        .filter(other -> Objects.equals(other.lock, task.lock) && other.priority < task.priority);
+  private Stream<Task> moreUrgentFor(String lock, Task task) {
+    return board.locks.waitingFor(lock).stream()
+        .filter(other -> !other.queue.equals(task.queue) && !other.queue.settings.getPaused())
+        .filter(other -> other.locks.size() == 1 && other.priority < task.priority);
   }
 
   private boolean mayHaveYielded(Task task, Set<String> freedLocks) {
-    return task.lock != null
-        && freedLocks.contains(task.lock)
-        && (moreUrgentForLockOf(task, READY).findAny().isPresent()
-            || moreUrgentForLockOf(task, TaskState.DELAYED).anyMatch(Task::isDue));
+    return lastPlacesOf(task)
+        .anyMatch(
+            lock ->
+                (freedLocks.contains(lock)
+                        && moreUrgentFor(lock, task).anyMatch(Claiming::mayBeReady))
+                    || mayBeKeptFrom(lock, task));
+  }
+
+  private boolean mayBeKeptFrom(String lock, Task task) {
+    return withSeveralLocks(lock)
+        .anyMatch(other -> mayBeReady(other) && other.priority < task.priority);
+  }
+
+  private Stream<Task> withSeveralLocks(String lock) {
+    return board.locks.waitingFor(lock).stream().filter(task -> task.locks.size() > 1);
+  }
+
+  private Stream<String> lastPlacesOf(Task task) {
+    return task.locks.stream().filter(lock -> board.locks.placesOf(lock) == 1);
+  }
+
+  private static boolean mayBeReady(Task waiting) {
+    return waiting.state == READY || waiting.isDue();
   }
 
   private Optional<Task> firstAvailable(Queue queue, Set<String> freedLocks) {
     return queue.settings.getPaused()
         ? Optional.empty()
         : queue.in(READY).stream()
-            .filter(task -> board.lockHolder(task) == null && !mayHaveYielded(task, freedLocks))
+            .filter(task -> board.locks.fullOf(task).isEmpty() && !mayHaveYielded(task, freedLocks))
             .findFirst();
   }
 

@@ -148,6 +148,7 @@ final class ExpectedEvents {
         .clearZone()
         .clearAtMs()
         .clearLock()
+        .clearLocks()
         .clearReason()
         .clearResult()
         .build();

@@ -12,6 +12,7 @@ import static java.util.stream.Collectors.joining;
 
 import io.viewq.protocol.wire.ClaimedTask;
 import io.viewq.protocol.wire.ListTasks;
+import io.viewq.protocol.wire.LockInfo;
 import io.viewq.protocol.wire.QueueInfo;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
@@ -47,6 +48,7 @@ final class Reads {
     switch (request.getKindCase()) {
       case GET_TASK -> task(request.getGetTask().getTask(), reply.getTask());
       case GET_QUEUE -> counts(board.queue(request.getGetQueue().getQueue()), reply.getQueue());
+      case GET_LOCK -> lock(reply.getLock());
       case GET_TAG -> new Waves(board).checkCounts(request.getGetTag().getTag(), reply.getTag());
       case LIST_QUEUES -> queues(reply.getQueues().getQueuesList());
       case LIST_TASKS -> {
@@ -66,6 +68,19 @@ final class Reads {
     board.explain(task, state -> state == shown.getState());
     Objection.requireSame(task.asInfo(shown), shown);
     return task;
+  }
+
+  /** The fleet reads only aisles, whose holders do not lapse. */
+  private void lock(LockInfo shown) {
+    List<String> holders =
+        board.locks.holdersOf(shown.getLock()).stream().map(it -> it.id).toList();
+    int capacity = board.locks.capacityOf(shown.getLock());
+    if (shown.getCapacity() != capacity
+        || shown.getHeld() != holders.size()
+        || !shown.getHoldersList().stream().map(TaskInfo::getId).toList().equals(holders)) {
+      throw new Objection(
+          Rule.LOCK, "expected a capacity of %d, held by %s".formatted(capacity, holders));
+    }
   }
 
   private void held(String worker, List<ClaimedTask> shown) {

@@ -8,7 +8,7 @@ public enum Rule {
   CLAIM_ORDER,
   /** A held task goes to nobody else, and tokens rise. */
   SINGLE_HOLDER,
-  /** No two held tasks have one lock. */
+  /** No claim passes the capacity of a lock. */
   LOCK,
   /** No lease or delay ends early, and in the end every delay has ended. */
   TIMER,

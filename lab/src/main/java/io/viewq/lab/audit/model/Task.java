@@ -9,6 +9,7 @@ import static io.viewq.protocol.wire.TaskState.OVERDUE;
 import static io.viewq.protocol.wire.TaskState.READY;
 
 import com.google.protobuf.ByteString;
+import io.viewq.protocol.LockFields;
 import io.viewq.protocol.wire.ClaimedTask;
 import io.viewq.protocol.wire.NewTask;
 import io.viewq.protocol.wire.OnCancelled;
@@ -38,7 +39,8 @@ final class Task {
     }
   }
 
-  final @Nullable String lock;
+  final List<String> locks;
+  private final List<String> listedLocks;
   final @Nullable String replyTo;
   final @Nullable String tag;
   final long delayMillis;
@@ -81,7 +83,8 @@ final class Task {
     payload = given.getPayload();
     delayMillis = given.getDelayMs();
     priority = given.getPriority();
-    lock = given.hasLock() ? given.getLock() : null;
+    locks = LockFields.of(given);
+    listedLocks = given.getLocksList();
     tag = given.hasTag() ? given.getTag() : null;
     replyTo = given.hasReplyTo() ? given.getReplyTo() : null;
   }
@@ -97,7 +100,7 @@ final class Task {
   /** The fleet spells each payload in one way only, so bytes can be compared. */
   boolean hasPayloadAndLockOf(NewTask repeat) {
     return repeat.getPayload().equals(payload)
-        && Objects.equals(repeat.hasLock() ? repeat.getLock() : null, lock);
+        && Set.copyOf(LockFields.of(repeat)).equals(Set.copyOf(locks));
   }
 
   boolean isSameWorkAs(String inQueue, NewTask repeat) {
@@ -176,6 +179,8 @@ final class Task {
     ClaimedTask.Builder claim =
         shown.toBuilder()
             .clearLock()
+            .clearLocks()
+            .addAllLocks(listedLocks)
             .clearResumed()
             .clearTag()
             .setId(id)
@@ -188,7 +193,7 @@ final class Task {
     if (tag != null) {
       claim.setTag(tag);
     }
-    return (lock == null ? claim : claim.setLock(lock)).build();
+    return (locks.isEmpty() ? claim : claim.setLock(locks.getFirst())).build();
   }
 
   /** Returns what a read must show, which is {@code shown} wherever the API leaves it open. */
@@ -213,9 +218,9 @@ final class Task {
     if (isFinished(state)) {
       return (result == null ? info : info.setResult(result)).build();
     }
-    info.setPayload(payload).clearLock().clearHolder();
-    if (lock != null) {
-      info.setLock(lock);
+    info.setPayload(payload).clearLock().clearLocks().addAllLocks(listedLocks).clearHolder();
+    if (!locks.isEmpty()) {
+      info.setLock(locks.getFirst());
     }
     return (isHeld(state) ? info.setHolder(holder) : info).build();
   }

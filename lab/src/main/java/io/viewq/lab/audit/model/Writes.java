@@ -132,6 +132,16 @@ final class Writes {
   }
 
   private void configure(Configure configure, Configured result) {
+    if (configure.hasLock()) {
+      board.locks.setCapacity(configure.getLock(), configure.getCapacity());
+      Objection.requireSame(
+          Configured.newBuilder()
+              .setLock(configure.getLock())
+              .setCapacity(configure.getCapacity())
+              .build(),
+          result);
+      return;
+    }
     Queue queue = board.queue(configure.getQueue());
     queue.configure(configure);
     Objection.requireSame(
@@ -342,7 +352,7 @@ final class Writes {
     board.passOutcomesOn();
     if (complete.hasNext()) {
       Set<String> freed = new HashSet<>();
-      completed.forEach(task -> Optional.ofNullable(task.lock).ifPresent(freed::add));
+      completed.forEach(task -> freed.addAll(task.locks));
       claiming.fromQueues(complete.getNext(), worker, result.getNext().getTasksList(), freed);
     }
   }
