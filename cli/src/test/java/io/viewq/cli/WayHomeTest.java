@@ -65,6 +65,7 @@ class WayHomeTest extends InProcessClusterScenario {
     viewq("complete wh01-a old1 " + claim("old1"));
     enqueue("wh01-a", "lost", "resent", "taken");
     enqueue("wh01-b", "moved");
+    viewq("zone move wh01-b");
     enqueue("wh01-b", "later");
     claim("taken");
     cluster.crash(2);
