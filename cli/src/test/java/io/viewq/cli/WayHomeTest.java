@@ -8,6 +8,7 @@ import io.viewq.admin.ExitCode;
 import io.viewq.admin.text.Json;
 import io.viewq.cli.CommandTest.Outcome;
 import io.viewq.cluster.topology.Fences;
+import io.viewq.group.NodeId;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -110,6 +111,30 @@ class WayHomeTest extends InProcessClusterScenario {
     cluster.crash(3);
     assertThat(cluster.readyIn("wh01-a", 2)).isEqualTo(4);
     assertThat(cluster.readyIn("wh01-b", 2)).isEqualTo(2);
+  }
+
+  @Test
+  void aDestroyedSiteGoesHomeToNewMachines() throws Exception {
+    addStandby();
+    cluster.crash(2);
+    viewq("standby promote wh01 --yes");
+    viewq("resume --site=wh01 --old-nodes-stopped");
+
+    for (int run = 0; run < 2; run++) {
+      assertThat(viewq("cluster replace-site wh01 --yes " + cluster.address(4)))
+          .contains("n4")
+          .doesNotContain("restore");
+    }
+    cluster.install(4, cluster.files());
+    cluster.start(4);
+    viewq("standby discard wh01 --yes");
+    awaitCopied();
+    viewq("standby switch wh01 --to=wh01");
+    viewq("cluster wait");
+
+    assertThat(cluster.mapAt(1).find(new NodeId(2))).isEmpty();
+    cluster.crash(3);
+    assertThat(cluster.readyIn("wh01-a", 4)).isEqualTo(2);
   }
 
   private static List<String> conflictsIn(String lines) {

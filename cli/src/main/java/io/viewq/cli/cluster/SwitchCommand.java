@@ -16,6 +16,7 @@ import io.viewq.cluster.topology.Proposal;
 import io.viewq.cluster.topology.Standbys;
 import io.viewq.cluster.topology.Switches;
 import io.viewq.cluster.topology.Topology;
+import io.viewq.group.NodeId;
 import java.io.IOException;
 import java.util.List;
 import picocli.CommandLine.Command;
@@ -61,7 +62,7 @@ final class SwitchCommand extends DirectoryCommand {
           "%s serves at %s. Nothing was changed.".formatted(site, to));
       return;
     } else if (!isUnderWay) {
-      requireCurrentStandby(); // One that is turned back may be stuck for want of that.
+      requireCurrentStandby(before); // One that is turned back may be stuck for want of that.
     }
     if (dryRun) {
       say(
@@ -96,7 +97,7 @@ final class SwitchCommand extends DirectoryCommand {
   }
 
   /** Each keeper is about to be a replica, and one that lags would hold up all the groups. */
-  private void requireCurrentStandby() {
+  private void requireCurrentStandby(Topology map) {
     StandbyHealth standby;
     try (Nodes nodes = Nodes.of(reached)) {
       standby =
@@ -109,8 +110,13 @@ final class SwitchCommand extends DirectoryCommand {
                           ExitCode.UNAVAILABLE,
                           "no node said how the standby stands, so nothing was changed"));
     }
+    // A former keeper, which may be dead, gets no seat.
+    List<String> heirs =
+        Standbys.of(map, site).orElseThrow().nodes().stream().map(NodeId::toString).toList();
     List<StandbyHealth.Keeper> lagging =
-        standby.keepers().stream().filter(it -> it.state() != StandbyHealth.State.CURRENT).toList();
+        standby.keepers().stream()
+            .filter(it -> heirs.contains(it.node()) && it.state() != StandbyHealth.State.CURRENT)
+            .toList();
     if (!lagging.isEmpty()) {
       throw new CommandException(
           ExitCode.REFUSED,

@@ -9,7 +9,6 @@ import io.viewq.admin.connect.ClusterFinder;
 import io.viewq.admin.connect.Credentials;
 import io.viewq.admin.local.Launcher;
 import io.viewq.admin.local.LocalCluster;
-import io.viewq.admin.local.LocalNode;
 import io.viewq.cli.Viewq;
 import io.viewq.cli.options.ClusterOptions;
 import io.viewq.client.ViewqClient;
@@ -330,10 +329,8 @@ public final class BenchCommand implements Callable<Integer> {
                 ? options.openTwoSites(shape, workload, requireNonNull(network))
                 : options.open(shape, workload, network);
         MemoryDisks disks = new MemoryDisks()) {
-      if (scenario == Scenario.STANDBY) {
-        for (LocalNode keeper : cluster.nodes().subList(0, shape.nodes())) {
-          disks.add(keeper);
-        }
+      if (scenario != null && scenario.hasTwoSites()) {
+        scenario.script().prepare(cluster, requireNonNull(network), disks);
       }
       progress()
           .printf(

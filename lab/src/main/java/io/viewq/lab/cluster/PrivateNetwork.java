@@ -107,11 +107,10 @@ public final class PrivateNetwork {
   }
 
   /**
-   * Puts a link between two sets of nodes, which each way carries that much in packets of
-   * Ethernet's size, and loses that share of them. It lasts for the rest of the run.
+   * Puts an uplink between two sets of hosts, for the rest of the run. Do it before they connect,
+   * since TCP goes by the shortest round trip that it has seen for minutes.
    */
-  public void joinByUplink(
-      List<Address> site, List<Address> others, Duration roundTrip, int mbit, int lossPercent)
+  public void joinByUplink(List<Address> site, List<Address> others, Duration roundTrip)
       throws IOException, InterruptedException {
     for (Address near : site) {
       for (Address far : others) {
@@ -119,6 +118,11 @@ public final class PrivateNetwork {
         delay("from %s to %s".formatted(far.host(), near.host()), roundTrip);
       }
     }
+  }
+
+  /** Has that carry so much each way in packets of Ethernet's size, and lose that share of them. */
+  public void limitUplink(List<Address> site, int mbit, int lossPercent)
+      throws IOException, InterruptedException {
     // Each way has a buffer of a tenth of a second.
     shell(
         """

@@ -4,12 +4,14 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.viewq.admin.ClusterException;
 import io.viewq.admin.local.Launcher;
+import io.viewq.admin.local.LocalCluster;
 import io.viewq.admin.local.LocalNode;
 import io.viewq.admin.local.TwoSites;
 import io.viewq.api.backend.StandbyHealth;
 import io.viewq.cluster.config.Address;
 import io.viewq.cluster.topology.MapChange;
 import io.viewq.cluster.topology.Standby;
+import io.viewq.lab.cluster.PrivateNetwork;
 import io.viewq.lab.stage.Stage;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
@@ -40,34 +42,47 @@ record SiteWithStandby(Stage stage) {
     return stage.setup().workload().site();
   }
 
+  /** Puts the head office far from the site's nodes, and from those other hosts. */
+  static void join(LocalCluster cluster, PrivateNetwork network, List<Address> besides)
+      throws IOException, InterruptedException {
+    network.joinByUplink(hostsOfSite(cluster, besides), addressesOf(officeIn(cluster)), ROUND_TRIP);
+  }
+
+  static List<LocalNode> officeIn(LocalCluster cluster) {
+    return cluster.nodes().subList(0, cluster.nodes().size() / 2);
+  }
+
+  private static List<LocalNode> siteIn(LocalCluster cluster) {
+    return cluster.nodes().subList(cluster.nodes().size() / 2, cluster.nodes().size());
+  }
+
+  private static List<Address> hostsOfSite(LocalCluster cluster, List<Address> besides) {
+    return Stream.concat(addressesOf(siteIn(cluster)).stream(), besides.stream()).toList();
+  }
+
+  private static List<Address> addressesOf(List<LocalNode> nodes) {
+    return nodes.stream().map(LocalNode::address).toList();
+  }
+
   List<LocalNode> office() {
-    List<LocalNode> all = stage.cluster().nodes();
-    return all.subList(0, all.size() / 2);
+    return officeIn(stage.cluster());
   }
 
   List<LocalNode> nodes() {
-    List<LocalNode> all = stage.cluster().nodes();
-    return all.subList(all.size() / 2, all.size());
+    return siteIn(stage.cluster());
   }
 
   List<Address> addresses() {
-    return nodes().stream().map(LocalNode::address).toList();
+    return addressesOf(nodes());
   }
 
   void startFleet() throws IOException, InterruptedException {
     stage.startFleet(addresses(), stage.setup().workload(), stage.setup().access());
   }
 
-  /** Slows what passes between the head office and the site's nodes, or those other hosts. */
+  /** Takes the hosts that {@link #join} did. */
   void slowUplink(List<Address> besides) throws IOException, InterruptedException {
-    stage
-        .network()
-        .joinByUplink(
-            Stream.concat(addresses().stream(), besides.stream()).toList(),
-            office().stream().map(LocalNode::address).toList(),
-            ROUND_TRIP,
-            UPLINK_MBIT,
-            LOSS_PERCENT);
+    stage.network().limitUplink(hostsOfSite(stage.cluster(), besides), UPLINK_MBIT, LOSS_PERCENT);
   }
 
   void addStandby() throws IOException, InterruptedException {

@@ -1,9 +1,11 @@
 package io.viewq.lab.scenario;
 
+import io.viewq.admin.local.LocalCluster;
 import io.viewq.admin.local.LocalNode;
 import io.viewq.api.backend.StandbyHealth;
 import io.viewq.cluster.topology.MapChange;
 import io.viewq.lab.cluster.MemoryDisks;
+import io.viewq.lab.cluster.PrivateNetwork;
 import io.viewq.lab.link.Operation;
 import io.viewq.lab.measure.Figures.Waits;
 import io.viewq.lab.stage.Score;
@@ -27,6 +29,15 @@ final class StandbyLag implements Script {
 
   /** It shares no factor with the standby's timers, so the looks fall anywhere between them. */
   private static final Duration LOOK_INTERVAL = Duration.ofMillis(37);
+
+  @Override
+  public void prepare(LocalCluster cluster, PrivateNetwork network, MemoryDisks disks)
+      throws IOException, InterruptedException {
+    SiteWithStandby.join(cluster, network, List.of());
+    for (LocalNode keeper : SiteWithStandby.officeIn(cluster)) {
+      disks.add(keeper);
+    }
+  }
 
   @Override
   public void play(Stage stage) throws IOException, InterruptedException {

@@ -3,11 +3,14 @@ package io.viewq.lab.scenario;
 import static java.util.stream.Collectors.toMap;
 import static java.util.stream.Collectors.toSet;
 
+import io.viewq.admin.local.LocalCluster;
 import io.viewq.admin.local.LocalNode;
 import io.viewq.admin.text.Json;
 import io.viewq.client.ViewqClient;
 import io.viewq.cluster.config.Address;
 import io.viewq.cluster.topology.Fences;
+import io.viewq.lab.cluster.MemoryDisks;
+import io.viewq.lab.cluster.PrivateNetwork;
 import io.viewq.lab.link.Counts;
 import io.viewq.lab.load.ZoneShare;
 import io.viewq.lab.stage.AcknowledgedTasks;
@@ -36,6 +39,12 @@ final class StandbyLoss implements Script {
   private static final int MOST_MISSING_MILLIS = 2_000;
   private static final int MOST_SECONDS_UNTIL_WORK = 120;
   private static final Duration LIMIT = Duration.ofMinutes(3);
+
+  @Override
+  public void prepare(LocalCluster cluster, PrivateNetwork network, MemoryDisks disks)
+      throws IOException, InterruptedException {
+    SiteWithStandby.join(cluster, network, List.of());
+  }
 
   @Override
   public void play(Stage stage) throws IOException, InterruptedException {

@@ -1,7 +1,9 @@
 package io.viewq.lab.scenario;
 
+import io.viewq.admin.local.LocalCluster;
 import io.viewq.admin.local.TwoSites;
 import io.viewq.cluster.config.Address;
+import io.viewq.lab.cluster.MemoryDisks;
 import io.viewq.lab.cluster.PrivateNetwork;
 import io.viewq.lab.measure.Figures.Waits;
 import io.viewq.lab.stage.Script;
@@ -25,15 +27,24 @@ enum StandbySwitch implements Script {
   private static final int LONGEST_WAIT_MILLIS = 1_500;
 
   @Override
+  public void prepare(LocalCluster cluster, PrivateNetwork network, MemoryDisks disks)
+      throws IOException, InterruptedException {
+    SiteWithStandby.join(cluster, network, hostsBesides());
+  }
+
+  @Override
   public void play(Stage stage) throws IOException, InterruptedException {
     SiteWithStandby site = new SiteWithStandby(stage);
-    site.startWithCurrentStandby(
-        this == FAR_DEVICES ? List.of(new Address(PrivateNetwork.CLIENTS, 7400)) : List.of());
+    site.startWithCurrentStandby(hostsBesides());
     for (int trial = 0; trial < stage.setup().trials(); trial++) {
       stage.markTrial(System.currentTimeMillis());
       measure(site, "away", TwoSites.HEAD_OFFICE);
       measure(site, "home", site.name());
     }
+  }
+
+  private List<Address> hostsBesides() {
+    return this == FAR_DEVICES ? List.of(new Address(PrivateNetwork.CLIENTS, 7400)) : List.of();
   }
 
   /** The waits go on for the duration after the command, while the last devices follow. */
