@@ -4,7 +4,7 @@ import dataclasses
 import unittest.mock
 
 import viewq
-from scripted import LOST, OPENED, ScriptedTest, Step, eventually
+from scripted import LOST, OPENED, ScriptedTest, Step, eventually, refusal
 
 
 class StandbySiteTest(ScriptedTest):
@@ -38,6 +38,15 @@ class StandbySiteTest(ScriptedTest):
 
         self.assertEqual(session.cancel("a").state, "ready")
         self.assertEqual(seen[-1].port, self.ports[1])
+
+    def test_a_survivor_without_a_majority_does_not_keep_the_client_from_it(self) -> None:
+        session = self.session_that_knows_the_standby(timeout_s=20)
+        no_quorum = dataclasses.replace(refusal(503, "no_quorum"), headers="Viewq-Map: c:1\r\n")
+        self.script.fixed[self.ports[0]] = no_quorum
+        self.place_zone("c:2", at=1, standby=0)
+        self.play(Step(headers="Viewq-Map: c:2\r\n"))
+
+        self.assertEqual(session.cancel("a").state, "ready")
 
     def test_a_standby_that_is_not_promoted_gets_no_call(self) -> None:
         session = self.session_that_knows_the_standby(timeout_s=3)

@@ -62,8 +62,6 @@ class Discovery:
     def note(self, seen: MapVersion) -> None:
         now, known = time.monotonic(), self._known
         self._last_answer = now
-        if seen != NO_MAP:  # A balancer answers for dead nodes too.
-            self.standby_site.note_answer()
         if seen != NO_MAP and self._idle_watch.get().acquire(blocking=False):
             # The thread must not keep a client alive that its program has dropped.
             alive = weakref.ref(self)

@@ -20,6 +20,7 @@ from viewq.nodes import MAX_HEDGE_S, PROBE_INTERVAL_S, Nodes
 from viewq.progress import BLOCK_BYTES
 from viewq.request import Request
 from viewq.rota import MAX_BACKOFF_S, Rota
+from viewq.standby_site import StandbySite
 from viewq.waits import Inbox
 
 _MAX_OPEN_COPIES = 3  # As many again may be connecting. One more closes the second oldest.
@@ -49,7 +50,7 @@ class Exchange:
         request: Request,
         credentials: Credentials,
         note_map: Callable[[MapVersion], None] = lambda _: None,
-        note_retry: Callable[[], None] = lambda: None,
+        standby_site: StandbySite | None = None,
     ) -> None:
         self._nodes = nodes
         self._doubts = doubts
@@ -58,7 +59,7 @@ class Exchange:
         self._check: Request | None = None
         self._credentials = credentials
         self._note_map = note_map
-        self._note_retry = note_retry
+        self._standby_site = standby_site
         self._rota = Rota(nodes)
         self._ended: Inbox[Attempt | None] = Inbox()
         self._copies: list[Attempt] = []
@@ -182,7 +183,8 @@ class Exchange:
         self._due = now + (self._hedge_s if is_claim else MAX_HEDGE_S)  # It shares a busy link.
 
     def _hedge(self, now: float, *, may_reuse: bool = True) -> None:
-        self._note_retry()
+        if self._standby_site:
+            self._standby_site.note_retry()
         place = self._rota.next()
         if self._copies:
             longest_s = MAX_HEDGE_S if self._copies[-1].is_connected else 2 * PROBE_INTERVAL_S
@@ -225,11 +227,16 @@ class Exchange:
         late = max(now, self._answer_due) + self._hedge_s
         self._due = max(ping_at if self._is_ping_due else late, self._resting_until)
 
+    def _learn_from(self, attempt: Attempt, answer: Answer) -> None:
+        self._note_map(answer.map)
+        if self._standby_site and answer.map != NO_MAP:  # A balancer answers for dead nodes.
+            self._standby_site.note_answer(answer.status, is_ping=attempt not in self._copies)
+        self._nodes.is_behind_proxy |= answer.is_proxied and answer.map != NO_MAP
+
     def _consider(self, attempt: Attempt) -> Answer | None:
         answer = None if attempt.is_astray else attempt.answer
         if answer is not None and not attempt.is_distrusted:
-            self._note_map(answer.map)
-            self._nodes.is_behind_proxy |= answer.is_proxied and answer.map != NO_MAP
+            self._learn_from(attempt, answer)
         if attempt is self._ping and answer is not None:
             self._await_answer(time.monotonic())
             self._await_doubt(time.monotonic())

@@ -1,4 +1,4 @@
-"""Finds a site that has been promoted elsewhere, while none of its own nodes answers."""
+"""Finds a site that has been promoted elsewhere, while none of its own nodes serves."""
 
 import contextlib
 import math
@@ -11,6 +11,7 @@ from viewq.errors import ViewqError
 
 _FIRST_S = (2.0, 10.0)
 _INTERVAL_S = (30.0, 60.0)
+_CANNOT_SERVE = (503, 504)
 
 
 class StandbySite:
@@ -24,10 +25,15 @@ class StandbySite:
         self._given = list(given)
         self._ask = ask
         self._due = math.inf
+        self._is_refused = False
         self.learned: list[str] = []
 
-    def note_answer(self) -> None:
-        self._due = math.inf
+    def note_answer(self, status: int, *, is_ping: bool) -> None:
+        """A node that has lost its majority answers pings, and refuses calls."""
+        if not is_ping:
+            self._is_refused = status in _CANNOT_SERVE
+        if not self._is_refused:
+            self._due = math.inf
 
     def note_retry(self) -> None:
         now = time.monotonic()

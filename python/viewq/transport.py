@@ -99,8 +99,9 @@ class Transport:
         self.resolutions.clear()
 
     def _exchange(self, request: Request) -> Exchange:
-        doubts, credentials = self._doubts.get(), self._credentials
-        return Exchange(self._nodes, doubts, request, credentials, self._note, self._note_retry)
+        doubts = self._doubts.get()
+        site = self._discovery.standby_site if self._discovery else None
+        return Exchange(self._nodes, doubts, request, self._credentials, self._note, site)
 
     def _get_from(self, addresses: Sequence[str], path: str) -> Answer:
         with contextlib.closing(self._nodes.others(addresses)) as nodes:
@@ -129,7 +130,3 @@ class Transport:
     def _note(self, seen: MapVersion) -> None:
         if self._discovery:
             self._discovery.note(seen)
-
-    def _note_retry(self) -> None:
-        if self._discovery:
-            self._discovery.standby_site.note_retry()

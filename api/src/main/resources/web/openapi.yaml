@@ -1390,7 +1390,7 @@ paths:
                       properties:
                         event: { type: string, description: "An `Event` of the native protocol, in Base64." }
                         held: { type: boolean, description: It is the claim under which the task was held at the end. }
-                        state: { type: string, description: "That of the task which it enqueued, if that was unfinished." }
+                        state: { type: string, description: "That of its task at the end, if that was unfinished and this event enqueued, stopped or finished one of that id." }
                         task: { type: string, description: That task's line for `viewq import`. }
         default: { $ref: "#/components/responses/Error" }
 

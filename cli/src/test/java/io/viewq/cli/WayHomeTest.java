@@ -61,9 +61,12 @@ class WayHomeTest extends InProcessClusterScenario {
   void theGapIsListedAndExportedAndThenTheOldSiteLeadsHome() throws Exception {
     assertFails("standby gap wh01", ExitCode.REFUSED, "has not been promoted");
     assertThat(viewq("standby discard wh01 --yes")).contains("has no old data");
+    String token = claim("old1");
     addStandby();
     cluster.crash(3);
-    viewq("complete wh01-a old1 " + claim("old1"));
+    viewq("complete wh01-a old1 " + token);
+    viewq("cancel wh01-a old2");
+    viewq("enqueue wh01-a pick 1 --id=old2 --reopen-cancelled");
     enqueue("wh01-a", "lost", "resent", "taken");
     enqueue("wh01-b", "moved");
     viewq("zone move wh01-b");
@@ -82,11 +85,13 @@ class WayHomeTest extends InProcessClusterScenario {
 
     Path export = scratch.resolve("gap");
     assertThat(viewq("standby gap wh01 --dry-run --export=" + export))
-        .containsPattern("old1 +completed.*now=ready +conflict=finished");
+        .containsPattern("old1 +completed.*now=claimed +conflict=completed");
     assertThat(export).doesNotExist();
     assertThat(conflictsIn(viewq("standby gap wh01 --json --export=" + export)))
         .containsExactlyInAnyOrder(
-            "old1 finished",
+            "old1 completed",
+            "old2 stopped",
+            "old2 missing",
             "lost missing",
             "taken missing",
             "taken held",
@@ -94,7 +99,8 @@ class WayHomeTest extends InProcessClusterScenario {
             "later missing");
     viewq("standby gap wh01 --export=" + export);
     assertThat(Files.readString(export.resolve("claimed.jsonl"))).contains("\"taken\"");
-    viewq("import " + export.resolve("ready.jsonl"));
+    viewq("cancel wh01-a old2");
+    viewq("import --reopen-cancelled " + export.resolve("ready.jsonl"));
     assertThat(cluster.readyIn("wh01-b", 3)).isEqualTo(2);
     assertThat(conflictsIn(viewq("standby gap wh01 --json"))).hasSize(3);
 
@@ -102,6 +108,8 @@ class WayHomeTest extends InProcessClusterScenario {
     assertFails("standby gap wh01 --export=" + export, ExitCode.USAGE, "left as it is");
     assertFails("standby switch wh01 --to=wh01", ExitCode.REFUSED, "standby discard");
     assertThat(viewq("standby discard wh01 --dry-run")).contains("Nothing was changed");
+    JsonNode holder = Json.MAPPER.readTree(viewq("worker wh01-a robot --json"));
+    viewq("complete wh01-a old1 " + holder.at("/held/0/token").asString());
     viewq("resume --site=wh01");
     viewq("standby discard wh01 --yes");
     assertFails("standby gap wh01", ExitCode.REFUSED, "has been discarded");
@@ -109,7 +117,7 @@ class WayHomeTest extends InProcessClusterScenario {
     awaitCopied();
     viewq("standby switch wh01 --to=wh01");
     cluster.crash(3);
-    assertThat(cluster.readyIn("wh01-a", 2)).isEqualTo(4);
+    assertThat(cluster.readyIn("wh01-a", 2)).isEqualTo(3);
     assertThat(cluster.readyIn("wh01-b", 2)).isEqualTo(2);
   }
 

@@ -12,7 +12,9 @@ import io.viewq.protocol.wire.SessionOpened;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
@@ -28,6 +30,7 @@ final class FakeCluster implements AutoCloseable {
 
   private final List<FakeNode> nodes = new ArrayList<>();
   private final BlockingQueue<Received> inbox = new LinkedBlockingQueue<>();
+  private final Map<Integer, ClusterMap> lastMaps = new ConcurrentHashMap<>();
   private volatile ClusterMap map;
   private final IoThreads threads = new IoThreads(2);
   final AtomicInteger openings = new AtomicInteger();
@@ -67,6 +70,11 @@ final class FakeCluster implements AutoCloseable {
       }
     }
     map = changed.build();
+  }
+
+  /** Has the node keep the present map. */
+  void cutOff(int node) {
+    lastMaps.put(node, map);
   }
 
   /** Has one of the standby's nodes serve the group, in the next version of the map. */
@@ -147,7 +155,9 @@ final class FakeCluster implements AutoCloseable {
         if (received.request().getDescribeCluster().getWatchedNode() != 0) {
           script.accept(received);
         }
-        ClusterMap.Builder answer = map.toBuilder().setNode(received.node().number);
+        ClusterMap.Builder answer =
+            lastMaps.getOrDefault(received.node().number, map).toBuilder()
+                .setNode(received.node().number);
         if (known != 0 && known == answer.getVersion()) {
           answer.clearNodes().clearGroups();
         }

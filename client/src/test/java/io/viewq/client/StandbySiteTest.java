@@ -3,6 +3,7 @@ package io.viewq.client;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.viewq.client.FakeNode.Received;
+import io.viewq.protocol.wire.ErrorCode;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -30,6 +31,24 @@ class StandbySiteTest extends ScriptedTest {
 
     cluster.next(copy -> copy.node().number == 4 && isWrite(copy)).answer(cancelled());
     assertThat(cancel.get()).isNotNull();
+  }
+
+  @Test
+  void aSurvivorWithoutAMajorityDoesNotKeepTheClientFromIt() {
+    Session session = open(cluster.client().minHedgeDelay(HEDGE));
+    cluster.script =
+        copy -> {
+          if (copy.node().number == 4 && isWrite(copy)) {
+            copy.answer(cancelled());
+          } else if (isWrite(copy)) {
+            copy.refuse(ErrorCode.NO_QUORUM);
+          }
+        };
+    List.of(2, 3, 5).forEach(node -> cluster.node(node).kill());
+    cluster.cutOff(1);
+    cluster.promoteAt(4);
+
+    assertThat(session.cancel("t").run()).isNotNull();
   }
 
   @Test

@@ -10,6 +10,7 @@ import io.viewq.state.zones.SurrenderedTask;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 
 /**
  * One page of what a group did after the position from which its standby went on. A group lists the
@@ -21,6 +22,14 @@ import java.util.Optional;
 public record GapPage(List<Change> changes, long next, boolean isWhole) {
   private static final int MOST_EVENTS = 1_000;
 
+  private static final Set<Event.Kind> DECISIVE =
+      Set.of(
+          Event.Kind.ENQUEUED,
+          Event.Kind.COMPLETED,
+          Event.Kind.CANCELLED,
+          Event.Kind.CANCEL_REQUESTED,
+          Event.Kind.DEAD);
+
   /** The change that takes a page to this size is its last. */
   private static final int MOST_BYTES = 1 << 20;
 
@@ -28,7 +37,8 @@ public record GapPage(List<Change> changes, long next, boolean isWhole) {
    * An event.
    *
    * @param isHeld whether it is the claim under which the task is held at the group's end
-   * @param unfinished the task as it is then, if this enqueued it and it is unfinished
+   * @param unfinished the task as it is then, if it is unfinished, and this enqueued it, stopped
+   *     it, or finished an earlier task with its id
    */
   public record Change(Event event, boolean isHeld, Optional<SurrenderedTask> unfinished) {}
 
@@ -77,14 +87,23 @@ public record GapPage(List<Change> changes, long next, boolean isWhole) {
     private Optional<SurrenderedTask> unfinishedFrom(Event event) {
       String zone = event.getZone();
       return Optional.of(event)
-          .filter(it -> it.getKind() == Event.Kind.ENQUEUED)
+          .filter(it -> DECISIVE.contains(it.getKind()))
           .map(this::taskOf)
           .filter(task -> SurrenderedZones.UNFINISHED.contains(task.getState()))
-          .filter(task -> task.getEnqueuedAtMs() == event.getAtMs()) // An id can be used again.
+          .filter(task -> stillHolds(event, task))
           .map(
               task ->
                   new SurrenderedTask(
                       zone, task, state.board().unlistedTermsOf(zone, task.getId())));
+    }
+
+    private static boolean stillHolds(Event event, TaskInfo task) {
+      return switch (event.getKind()) {
+        case ENQUEUED -> task.getEnqueuedAtMs() == event.getAtMs(); // An id can be used again.
+        case DEAD -> task.getState() == TaskState.DEAD;
+        case CANCEL_REQUESTED -> task.getCancelRequested();
+        default -> true;
+      };
     }
 
     /** It has no state if the task is forgotten. */

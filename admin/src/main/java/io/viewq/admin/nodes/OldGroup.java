@@ -39,7 +39,7 @@ public final class OldGroup {
    *
    * @param isSure false if the entry was not known to be stable, so that no client may have heard
    * @param isHeld whether it is the claim under which the old side ended with the task held
-   * @param unfinishedAs the task's last state there, if this enqueued it and it is unfinished
+   * @param unfinishedAs the task's last state there: see {@link io.viewq.state.GapPage.Change}
    * @param line that task for {@code viewq import}, if tasks were asked for
    */
   public record Change(

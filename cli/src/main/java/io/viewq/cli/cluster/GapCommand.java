@@ -39,7 +39,8 @@ final class GapCommand extends DirectoryCommand {
       @JsonUnwrapped KeptPositions kept,
       long events,
       long maybe,
-      long finished,
+      long completed,
+      long stopped,
       long held,
       long missing,
       List<String> files,
@@ -85,7 +86,8 @@ final class GapCommand extends DirectoryCommand {
               kept,
               list.events(),
               list.unsure(),
-              list.count(Conflict.FINISHED),
+              list.count(Conflict.COMPLETED),
+              list.count(Conflict.STOPPED),
               list.count(Conflict.HELD),
               list.count(Conflict.MISSING),
               files.stream().map(Path::toString).toList(),
@@ -146,20 +148,23 @@ final class GapCommand extends DirectoryCommand {
         """
 
         Events after those positions: %d. Marked 'maybe', which no client may have been told of: %d.
-        conflict=finished  %d  Finished there, and unfinished here. Cancel them, or they are done again.
+        conflict=completed %d  Done there, and unfinished here. Complete them before robots start, and do not cancel them: see docs/operating/losing-a-site.md.
+        conflict=stopped   %d  Cancelled or dead there, and would run here.
         conflict=held      %d  Held when the old side stopped. Devices may be carrying them out.
-        conflict=missing   %d  Unfinished there, and unknown here.%s
+        conflict=missing   %d  Unfinished there, and not here.%s
+        Changes of queues' and locks' settings are not listed.
         """,
         summary.events(),
         summary.maybe(),
-        summary.finished(),
+        summary.completed(),
+        summary.stopped(),
         summary.held(),
         summary.missing(),
         summary.files().isEmpty() && summary.missing() > 0 ? " --export DIR writes them." : "");
     summary.files().forEach(file -> out.println("  " + Terminal.escape(file)));
     if (!summary.files().isEmpty()) {
       out.println(
-          "'viewq import' the ready ones, and then the blocked. It refuses the others until you take their \"state\" out.");
+          "Cancel the stopped tasks first. Then 'viewq import --reopen-cancelled' these, the blocked ones last. It refuses a task until you take its \"state\" out.");
     }
   }
 }

@@ -37,11 +37,13 @@ final class GapList implements OldGroup.Reader {
 
   /** How the two sides disagree about an event's task. */
   enum Conflict {
-    /** It was finished there, and is unfinished here. */
-    FINISHED,
+    /** It was completed there, and is unfinished here. */
+    COMPLETED,
+    /** It was cancelled, asked to stop or given up as dead there, and would run here. */
+    STOPPED,
     /** A device held it when the old side stopped. */
     HELD,
-    /** It is unfinished there, and unknown here. */
+    /** It is unfinished there, and unknown here, or only an earlier one with its id is. */
     MISSING
   }
 
@@ -119,16 +121,20 @@ final class GapList implements OldGroup.Reader {
 
   private static @Nullable Conflict conflictOf(OldGroup.Change change, Optional<TaskInfo> now) {
     Event event = change.event();
-    boolean isUnfinishedHere = now.filter(task -> !isFinished(task.getState())).isPresent();
-    if (change.isHeld()) {
-      return Conflict.HELD;
-    } else if (event.getKind() == Event.Kind.COMPLETED || event.getKind() == Event.Kind.CANCELLED) {
-      return isUnfinishedHere ? Conflict.FINISHED : null;
-    }
-    // A finished task from before is another one with that id.
-    boolean isHere =
-        isUnfinishedHere || now.filter(it -> it.getEnqueuedAtMs() >= event.getAtMs()).isPresent();
-    return change.unfinishedAs().isPresent() && !isHere ? Conflict.MISSING : null;
+    boolean isUnfinishedThere = change.unfinishedAs().isPresent();
+    boolean isLaterHere = now.filter(it -> it.getEnqueuedAtMs() >= event.getAtMs()).isPresent();
+    Optional<TaskInfo> open = now.filter(task -> !isFinished(task.getState()));
+    // Both sides may have gone on to another task with that id.
+    boolean isOpenHere = open.isPresent() && !(isUnfinishedThere && isLaterHere);
+    boolean wouldRun =
+        open.filter(it -> it.getState() != TaskState.DEAD && !it.getCancelRequested()).isPresent();
+    return switch (event.getKind()) {
+      case ENQUEUED -> isUnfinishedThere && !isLaterHere ? Conflict.MISSING : null;
+      case COMPLETED -> isOpenHere ? Conflict.COMPLETED : null;
+      case CANCELLED -> isOpenHere ? Conflict.STOPPED : null;
+      case DEAD, CANCEL_REQUESTED -> isUnfinishedThere && wouldRun ? Conflict.STOPPED : null;
+      default -> change.isHeld() ? Conflict.HELD : null;
+    };
   }
 
   private static boolean isFinished(TaskState state) {

@@ -336,7 +336,7 @@ final class Route {
     avoidedUntil.remove(link);
     lastServer = link;
     pace.onServed(replicas);
-    standbySite.onHeard();
+    standbySite.onServed();
   }
 
   /** Opens, or keeps open, the links to the sequencer and to a standby. */

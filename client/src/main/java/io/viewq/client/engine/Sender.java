@@ -130,6 +130,9 @@ final class Sender {
     if (othersMayServe) {
       copy.route.turnFrom(copy.link);
     }
+    if (code == ErrorCode.NO_QUORUM || code == ErrorCode.OUTCOME_UNKNOWN) {
+      copy.route.standbySite.onFailure();
+    }
     long askedMillis = Integer.toUnsignedLong(failure.getRetryAfterMs());
     if (code == ErrorCode.DISK_FULL && exchange.refusals % LOW_DISKS_PER_ROUND == 0) {
       rest(exchange, Backoff.millis(exchange.refusals, LOW_DISKS_PER_ROUND * askedMillis));

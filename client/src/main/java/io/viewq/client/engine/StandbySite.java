@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The nodes at which a route's groups would serve if their site were lost. While none of its own
- * nodes answers, one of these is asked for the map now and then. They get no other request, since a
+ * nodes serves, one of these is asked for the map now and then. They get no other request, since a
  * whole fleet's retries would fill the site's uplink.
  */
 final class StandbySite {
@@ -31,8 +31,8 @@ final class StandbySite {
     this.nodes = nodes;
   }
 
-  /** Call it again and again while none of the route's own nodes is heard. */
-  void onSilence() {
+  /** Call it again and again while the route's own nodes are silent, or cannot serve. */
+  void onFailure() {
     long now = EventLoop.now();
     boolean isUnanswered =
         asked != null && asked.heardAt() < askedAt && now - askedAt >= PATIENCE_MILLIS;
@@ -47,7 +47,7 @@ final class StandbySite {
     }
   }
 
-  void onHeard() {
+  void onServed() {
     asked = null;
     dueAt = EventLoop.NEVER;
   }
