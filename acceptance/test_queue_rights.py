@@ -61,6 +61,17 @@ class QueueRightsTest(unittest.TestCase):
             self.assertEqual(answer["tasks"][0]["id"], node + "pick-1")
         self.assertEqual(self.cluster.get("/v1/zones/z/queues/for-r2")["ready"], 3)
 
+    def test_an_enqueue_without_a_session_takes_a_producer_at_any_node(self) -> None:
+        for role, status in ("device", 403), ("producer", 200):
+            headers = {"Authorization": f"Bearer {self.cluster.token(role, 'hook')}"}
+            body = json.dumps({"queue": "q", "tasks": [{"id": "t", "payload": 1}]})
+            for node in self.cluster.addresses:
+                with contextlib.closing(self.cluster.connect(node)) as connection:
+                    connection.request("POST", "/v1/zones/hooks/enqueue", body, headers)
+                    self.assertEqual(connection.getresponse().status, status, (role, node))
+        (event,) = self.cluster.get("/v1/zones/hooks/tasks/t/history")["events"]
+        self.assertEqual(event["by"], "hook")
+
     def test_queues_that_would_not_limit_as_meant_are_refused(self) -> None:
         for role, queues in [("admin", "a"), *(("device", q) for q in ("", ",", "*-a", "{name}"))]:
             with self.assertRaises(subprocess.CalledProcessError, msg=queues) as caught:

@@ -4,7 +4,7 @@ import shutil
 import unittest
 from pathlib import Path
 
-from cluster import Cluster, eventually
+from cluster import Cluster, eventually, viewq
 
 
 def files_in(directory: Path) -> dict[Path, bytes]:
@@ -27,4 +27,19 @@ class ReadOnlyDirectoryTest(unittest.TestCase):
 
             log = cluster.directory / "n1.log"
             eventually(lambda: "has served before, but starts with no data" in log.read_text())
+            self.assertEqual(files_in(home), given)
+
+    def test_a_restore_fills_the_place_in_which_the_node_looks(self) -> None:
+        with Cluster(1) as old:
+            backup = old.directory.parent / "backup"
+            viewq("enqueue", "z", "q", "1", "--id", "t", "--cluster", old.directory)
+            viewq("backup", backup, "--cluster", old.directory)
+            cluster = Cluster(1, "--for-restore")
+            home, state = cluster.directory / "n1", cluster.directory.parent / "state"
+            given = files_in(home)
+            viewq("restore", backup, home, "--state", state)
+
+        cluster.node_options["n1"] = ["--state", state]
+        with cluster:
+            self.assertEqual(cluster.get("/v1/zones/z/tasks/t")["state"], "ready")
             self.assertEqual(files_in(home), given)

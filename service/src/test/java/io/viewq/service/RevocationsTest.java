@@ -25,7 +25,7 @@ class RevocationsTest extends GroupScenario {
   private static final Bearer STOLEN = Bearer.newBuilder().setToken(11).build();
   private static final Bearer GOOD = Bearer.newBuilder().setToken(12).build();
 
-  private static final class Directory implements RevocationSource {
+  static final class Directory implements RevocationSource {
     RevokedTokens known = RevokedTokens.NONE;
     RevokedTokens given = RevokedTokens.NONE;
     boolean isUp = true;

@@ -3,15 +3,19 @@ package io.viewq.service;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.viewq.protocol.wire.Bearer;
 import io.viewq.protocol.wire.EnqueuedTask;
+import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.protocol.wire.Event;
 import io.viewq.protocol.wire.GetHistory;
 import io.viewq.protocol.wire.Request;
 import io.viewq.protocol.wire.TaskState;
 import io.viewq.state.Device;
+import io.viewq.state.access.RevokedTokens;
 import io.viewq.state.validation.ValidRequest;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -62,6 +66,25 @@ class SessionlessEnqueueTest extends GroupScenario {
 
     assertThat(firstEventOf("x").getBy()).isEqualTo("shop");
     assertThat(firstEventOf("y").hasBy()).isFalse();
+  }
+
+  @Test
+  void aRevokedTokenAddsNothing() {
+    RevocationsTest.Directory directory = new RevocationsTest.Directory();
+    directory.known = RevokedTokens.of(LongStream.of(11));
+    a.dispatcher.setRevocationSource(directory);
+    group.pass(10 * Dispatcher.TICK_MILLIS);
+    Request.Builder enqueue = sessionless(manager.enqueue("x")).toBuilder();
+
+    assertThat(b.send(enqueue.setBearer(Bearer.newBuilder().setToken(11)).build()).error())
+        .isEqualTo(ErrorCode.UNAUTHENTICATED);
+    assertThat(
+            b.send(enqueue.setBearer(Bearer.newBuilder().setToken(12)).build())
+                .result()
+                .getEnqueued()
+                .getTasks(0)
+                .getCreated())
+        .isTrue();
   }
 
   @Test

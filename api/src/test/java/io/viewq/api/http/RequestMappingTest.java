@@ -169,6 +169,11 @@ class RequestMappingTest {
           cancel    | {'task':'a','tusk':null}                | `tusk` is not a field here. Use only: task, where.
           extend    | {'task':null}                           | `task` must be a string
           cancel    | {'task':null}                           | `task` is missing
+          update    | {'task':'a','add_after':[]}             | `add_after`
+          update    | {'task':'a','add_after':['b','a']}      | would be a cycle
+          update    | {'where':{'tag':'w'},'add_after':['a']} | not with `where`
+          configure | {'queue':'q','requeue_grace_ms':-1}     | `requeue_grace_ms` is -1
+          enqueue   | {'queue':'q','tasks':[{'payload':0,'on_cancelled':'go'}]} | `on_cancelled` must be
           cancel    | {'task':'\\ud800'}                      | surrogate
           extend    | {'task':'a'}                            | `token` is missing
           complete  | {'tasks':[{'task':'a','token':1}],'token':0} | only inside its entries
