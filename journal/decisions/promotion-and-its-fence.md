@@ -50,6 +50,11 @@ The first 61 seeds passed, and the first version had these faults all the same:
 | A split's child would not have been fenced after an earlier recovery | Its epochs are in its parent's era, and its lineup in era 0 | Reading the trace of a checker's false alarm, which had made the same mistake |
 | An undoing left a zone that had been leaving the site | The standby no longer covered it | 2 of 701 seeds |
 | A keeper that had restarted within 10 s of its first copy was said to have none | It had not yet saved when it was complete. A copy is a prefix all the same | Real nodes |
+| A zone that was being split off for the lost host stayed behind, and the promoted parent gave it up | The standby no longer covered a child that had "arrived" without moving. It now covers any until it is founded. That child then moved home onto its own old copies, so no group now moves to a node that keeps its old data | One seed, twice |
+| A directory that took a promotion back sent groups to the lost site | It had kept its older targets, and an undecided split | Two seeds |
+| An undoing went ahead without `--force` after one zone of a group had been resumed | The command took "quarantined" for "nothing resumed" | A model testing on real nodes |
+
+One seed set a whole disk aside after a crash. That was the simulator: with the real directory, a committed snapshot had never been durable there.
 
 ## Not closed
 

@@ -49,6 +49,14 @@ public final class Fences {
         .findFirst();
   }
 
+  /** Returns the nodes that may have old data of that group. */
+  static List<NodeId> nodesKeeping(Topology map, int group) {
+    return map.sites().stream()
+        .flatMap(site -> keeping(site, group))
+        .flatMap(old -> old.nodes().stream())
+        .toList();
+  }
+
   public static boolean keepsDataOf(Topology map, int group) {
     return siteKeeping(map, group).isPresent();
   }

@@ -35,7 +35,7 @@ public record ForgottenFences(Topology present, Topology older) {
                       groups.get(group).towards(older.group(group).target()).withoutStrayStep()));
       groupsOf(site).forEach(group -> groups.set(group, older.group(group)));
       next =
-          next.withGroups(groups)
+          Reseating.withoutUndecidedSplits(next.withGroups(groups), groupsOf(site).toList())
               .with(
                   next.site(site.name())
                       .orElseThrow()

@@ -89,7 +89,7 @@ final class GroupMoves {
             .toList();
     for (int number : idle) {
       if (groups.get(number).movesLeft() == 0 || !Switches.awaitsTurn(map, groups, number)) {
-        groups.set(number, step(groups.get(number)));
+        groups.set(number, step(groups.get(number), Fences.nodesKeeping(map, number)));
         count(groups.get(number));
       }
     }
@@ -101,7 +101,8 @@ final class GroupMoves {
     return group.arriving().stream().allMatch(this::stays) ? group : group.calledOff();
   }
 
-  private Placement step(Placement group) {
+  /** A replica would replace the old data that the {@code barred} nodes keep until a discard. */
+  private Placement step(Placement group, List<NodeId> barred) {
     if (group.movesLeft() == 0) {
       return group.hasArrived() ? group : group.wishing(group.target());
     }
@@ -110,7 +111,7 @@ final class GroupMoves {
       return group;
     }
     return safestSwaps(group).stream()
-        .filter(swap -> hasRoom(swap.to()))
+        .filter(swap -> hasRoom(swap.to()) && !barred.contains(swap.to()))
         .min(comparing(swap -> stays(swap.from())))
         .map(
             swap ->

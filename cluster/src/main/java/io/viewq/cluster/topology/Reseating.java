@@ -82,9 +82,14 @@ record Reseating(String site, String place, List<NodeId> lost, List<NodeId> heir
     Topology next =
         map.withGroups(groups)
             .with(own.withFences(Stream.concat(own.fences().stream(), Stream.of(fence)).toList()));
+    return withoutUndecidedSplits(next, stranded);
+  }
+
+  /** Their copies were on the lost nodes, which their reserved placements would keep in the map. */
+  static Topology withoutUndecidedSplits(Topology map, List<Integer> parents) {
+    Topology next = map;
     for (GroupSplit split : map.splits()) {
-      // Its copies were on the lost nodes, and its reserved placement would keep them in the map.
-      if (split.stage() == GroupSplit.Stage.COPYING && stranded.contains(split.parent())) {
+      if (split.stage() == GroupSplit.Stage.COPYING && parents.contains(split.parent())) {
         next = next.with(split.calledOff());
       }
     }

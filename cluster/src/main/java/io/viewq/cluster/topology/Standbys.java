@@ -71,6 +71,12 @@ public final class Standbys {
     if (home.equals(site) || map.splitOf(group).isEmpty()) {
       return home.equals(site);
     }
+    // Until it is founded, its only rows may be those that the parent has yet to fork.
+    if (map.splitOf(group)
+        .filter(it -> !map.isOver(it) && covers(map, site, it.parent()))
+        .isPresent()) {
+      return true;
+    }
     // Two sites may share nodes, so a seat there may be one that the group has for its own site.
     List<String> places = Placement.without(placesOf(map, site), placesOf(map, home));
     List<NodeId> seats = map.replicasOf(group);

@@ -207,6 +207,22 @@ class PromotionsTest {
         "does not fit");
   }
 
+  /** Both sites then have their groups on the same nodes, so the child has no way to go. */
+  @Test
+  void anUnfoundedChildIsPromotedWithItsParentThoughItIsMeantForTheHost() {
+    cluster.make(new MapChange.SwitchSite("a", "h")).settle();
+    cluster.make(new MapChange.MoveZones(List.of("a-dock"), "h"));
+    GroupSplit split = cluster.map.splits().getFirst();
+    cluster
+        .map
+        .replicasOf(split.parent())
+        .forEach(node -> cluster.make(new MapChange.Copied(split.child(), node)));
+
+    cluster.make(promote("a"));
+
+    assertThat(cluster.map.replicasOf(split.child())).hasSameElementsAs(nodes(1, 2, 3));
+  }
+
   private void recover(int group, long era) {
     cluster.make(
         new MapChange.Moved(

@@ -3,6 +3,7 @@ package io.viewq.simulator.directory;
 import static io.viewq.simulator.directory.PromotionStory.HOST;
 import static io.viewq.simulator.directory.PromotionStory.REPLICAS;
 import static io.viewq.simulator.directory.PromotionStory.SITE;
+import static java.util.stream.Collectors.joining;
 
 import io.viewq.cluster.topology.Fence;
 import io.viewq.cluster.topology.Fences;
@@ -12,6 +13,7 @@ import io.viewq.cluster.topology.Standbys;
 import io.viewq.cluster.topology.Topology;
 import io.viewq.group.NodeId;
 import io.viewq.group.flush.Consent;
+import io.viewq.simulator.check.CheckFailure;
 import io.viewq.simulator.cluster.Node;
 import io.viewq.simulator.core.Dice;
 import io.viewq.simulator.core.World;
@@ -52,7 +54,17 @@ public final class PromotionRun {
     }
     story.eras.loseTrackOfResumes();
     story.story.finish();
-    machines.await("the standby is current again", 120_000, story::awaitCurrent);
+    if (!story.awaitCurrent()) {
+      throw CheckFailure.timeout(
+          "the standby is current again",
+          operator.map().site(SITE)
+              + machines.running().stream()
+                  .map(
+                      it ->
+                          "%n  %s: %s"
+                              .formatted(it.config().self(), it.host().copies().work().copies()))
+                  .collect(joining()));
+    }
   }
 
   private void loseOneSide() {
