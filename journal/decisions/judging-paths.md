@@ -80,3 +80,23 @@ The simulator still works its echoes out as if they were sent at once.
 
 Four scenarios had a sequencer replaced for a slow uplink that carried only large entries. Three are now in that class with small writes, and have a limit of 0.2 s where they had 6. The other asked that a link which carries much be compared with idle ones, which only a trial can do.
 Two demanded that a mended-looking link stay out for minutes, and now demand ever rarer tries. The hiccups that must change nothing are shorter than the new limit, where they were 180 ms.
+
+## The slow link and the slow disk, traced
+
+Each is one trial at full load on a quiet machine, with times from the fault.
+
+| `slow-link` | verdicts, ms | new views | longest wait |
+|---|---|---|---|
+| Before | 127 to 146 | 212 to 263 | 596 |
+| With the turn mended | 114 to 144 | 158 to 179 | 298 |
+
+The judge was on time, and the search was not. A replica leaves a turn of 50 ms to each preferred one that might be a candidate. A late sequencer was left out of those, but a slow one only once its report had come, and that was in the narrow link's queue.
+In the second run the host kept the cores waiting for 110 s in all. Its slowest calls had been hedged within 160 ms, and then waited at healthy nodes, in 57 of the 64 groups. That suggests a lack of cores: the shaper puts all of loopback through one queue.
+
+`slow-disk` gave 98 ms in the first 5 s, and the groups were handed over at 5.5 s. Exactly two operations were slow after that, 436 and 355 ms, both in the busiest group. Neither was a late call, so they were wake-ups of idle devices.
+By the code, their claims were still parked at the slow node, whose feed stops once a window of entries is unsynced. That was not confirmed. Telling clients to doubt every node that is behind would hedge all long polls during each bulk load, so it was left.
+
+## What only a trial can tell
+
+Three cases stay worse than with the speed trials: a narrow link that carries only large writes, a network that is narrow for all, and a narrow link that looks well while it is idle.
+Each needs the capacity of a link that carries little just then. Probes show only that a link is full, so the choice is between padding and trying another sequencer. Blaming lag behind large writes would mend the first case, and make the second happen at every import on thin links.

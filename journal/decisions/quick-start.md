@@ -49,7 +49,7 @@ Followers' do not: a single node that returns replays for groups that are served
 
 The clients' part is in [Cheap dials](standbys.md).
 
-## The targets are missed
+## The first figures
 
 `viewq bench --scenario all-restart --backlog 1000000 --payload 40 --warmup 10s --trials 1`, with 40,000 devices on 17,000 Java clients, and five nodes beside them on 32 otherwise idle cores. Each row is one trial with the cache unless it says otherwise, and was ended before the bench's final check of answers.
 
@@ -61,7 +61,7 @@ The clients' part is in [Cheap dials](standbys.md).
 | That build, as `power-cut` | 22.9 | Not printed | 615 |
 | That build, with one C2 thread and not two | 12.0 | Not printed | 477 |
 
-Three more trials of that hour were cut off before all nodes were ready, among them the only one with the old client. So no change's own gain is known at this size, and **replay first has not been shown to help**: its one trial was the slower, on a worse host.
+Three more trials of that hour were cut off before all nodes were ready, among them the only one with the old client. So no change's own gain is known at this size, and replay first showed no gain: its one trial was the slower, on a worse host.
 
 **The limit is CPU.** In the second row the nodes listened after 4 s and had their views after 5.4. They spent 119 core-seconds on applying, 109 on compiling, 50 on clients and 35 on handshakes. The bench's own devices took 255 more, which real ones bring along.
 That is 22 s of all 32 cores, and 10 s would need less than half of it. A profile of the devices in a small outage was flat: a quarter dials, and a quarter looks at late calls, which they now take less often.
@@ -71,3 +71,48 @@ That is 22 s of all 32 cores, and 10 s would need less than half of it. A profil
 | One C2 thread | It halves the pace at which every node reaches its peak, and five servers do not share cores |
 | C2 only after the arrears | No supported way was found. A directive that excludes a method does so for good, by my memory of the JVM's source |
 | Deleting `Preload` | The cache spares reading and verifying classes, but not their initialisers, native libraries or Bouncy Castle's signed jars, which are what it overlaps. A node without a cache needs it too. Its gain beside the cache was not measured |
+
+## Second by second
+
+The same command on 32 quiet cores, with each thread's CPU read every second. This trial took 20.0 s.
+
+| seconds from the kill | what happens | of the 32 cores |
+|---|---|---|
+| 0 to 0.7 | The old processes end | The devices' refused dials take 7 to 12, up to second 4 |
+| To 4.4 | The JVMs start, read their logs and listen. An idle one needs 1.9 s | 5 to start and 6 to compile |
+| To 5.9 | Links, the directory and the flushes. Nodes accept nobody before they know the revocations | The devices make their keys, on up to 11 |
+| To 9 | Replay, and the first handshakes. A tenth of the devices are answered | 7 apply, 4 compile, 3 shake hands |
+| 9 to 16 | **A second round of handshakes** | 4 to 7 at the devices, and 3 at the nodes |
+| To 20 | The last first answers, behind 50,000 to 80,000 overdue operations a second | |
+
+A client gave a returning node 5 s, and then dialled another, even if the first was talking. With the first round just taking that long, most of the fleet shook hands twice, the second time without a ticket.
+
+- **Patience.** An unanswered handshake now gets 5 to 9 s. A node that has greeted the client may be silent for as long as that took, up to 5 s. So a calm restart costs a later failover nothing. Meanwhile a call is looked at once a second.
+- **The sequencer first.** Each round of dials tries it, and another node only if it refuses.
+- **Overdue arrivals.** A node's new connections yielded to the old ones without limit. Once their queue has lasted 500 ms they no longer yield, and get 20 ms of each pass, not 0.5.
+
+One trial each. A later trial on the same cluster has a warm driver, which saves about 20 core-seconds of compiling.
+
+| | trial | longest wait, s | devices' handshakes, core-seconds |
+|---|---|---|---|
+| Before | First | 20.0 | 65 |
+| The same, with only the nodes' first compiler | Later | 15.5 | 42 |
+| Handshake threads that stop yielding, alone | First | 20.2 | 65 |
+| The same, without replay first | Later | 19.8 | 53 |
+| **All three changes** | First | **16.1** | 38 |
+| The same, without replay first | Later | 18.0 | 49 |
+| The same, with replay first and one C2 thread | Later | 14.6 | 29 |
+
+So replay first pays once the clients go to their sequencers, and it stays.
+
+A resumed handshake costs the JDK's client 2.0 ms of this machine's CPU, and a full one 3.3. Offering only X25519 would save 0.55 ms, and only P-256 costs 0.6 more. Neither is worth a balancer that lacks the group.
+The dials could be halved by longer gaps. That would help only this bench, since real devices bring their own processors, and would delay every small cluster's return.
+
+## The targets are missed
+
+**The limit is still CPU.** The trial of 16.1 s took 305 core-seconds at the nodes and 171 at the simulated devices, and from the fifth second on no more than one core was idle. Ten seconds have 320 in all.
+The nodes spent 82 on applying, 80 on compiling, 32 on clients, 28 on handshakes, 20 on collecting and 19 on ordering.
+
+A later build took **22.7 s**, and 20.8 s as `power-cut`, in one trial each. Its host withheld 45 core-seconds, and it had a new apply path and an ordering thread that worked on a beat, which has since been taken out.
+Its handshakes cost as little as before, but its groups then served 40,000 to 55,000 operations a second where they had served 60,000 to 70,000, and the busiest came last. Which difference did that is not known.
+Neither this run nor that of 16.1 s reached the bench's final comparison of counts. Each answer was checked as it came.

@@ -37,6 +37,9 @@ The bench's Java clients had shared one `SSLContext`, and so resumed each other'
 
 Both now wait alike in each trial, so what is left is the cluster's time and the host's. The changes were not timed one by one.
 
-`stampede-standby` at full size on 32 idle cores took 966 ms, with a p99 of 755 ms for the other devices, against a target of 450. That is one trial, the cluster's first, in which the code of a failover is cold. The bench's standbys show no token, so all 8,000 signatures are checked in the stampede; a ping with a token is the next thing to try.
+`stampede-standby` at full size on 32 idle cores took 966 ms, with a p99 of 755 ms for the other devices, against a target of 450. That is one trial, the cluster's first, in which the code of a failover is cold. The bench's standbys show no token, so all 8,000 signatures are checked in the stampede; a ping with a token was the next thing to try.
+
+It was worse than that. A node checked only a connection's *first request* off its serving threads, and the ping without a token used that up. Now it is the first request with a token, and the recipe says to show one in the ping.
+One trial then took 468 ms, with a p99 of 284 for the others. The engine had changed too by then.
 
 [A quick start](quick-start.md) has the restart of all nodes.

@@ -36,9 +36,14 @@ Takeovers of one group in five simulated minutes, with one seed. A spell is 10 s
 | All 5 | 10; 1.2 | 1 | 1 |
 | All 5, in spells | 10; 1.2 | 2 | 3 |
 
+`viewq bench --scenario stolen-cpu` does the same to a real node. In 105 s at 1,000 operations a second, side by side on that busy machine, a group changed its sequencer up to 6 times before and 2 after, which is once away and once back.
+
 ## Not chosen
 
 - **A verdict from the habit alone,** such as three stalls in a minute while no other peer has two. Where all nodes stall about once a minute, chance gives one of them that every ten minutes, and it would be a new takeover.
+- **Four stalls that stand out within 20 s,** without a first takeover. It was built, for a node whose stalls grow so slowly that the limit keeps ahead of them. But where the nodes have their spells in turn, takeovers rose from 3 to 5.
+  So such a node keeps its roles, and its devices wait out its stalls. On a machine that stalled all nodes for about 100 ms, `stolen-cpu` showed that: the node was first left after a minute, with waits of up to 345 ms.
+- **Learning limits in a cluster's first 5 s.** Restarts of all nodes had 14 to 30 needless views, and I guessed at judges with no history. But in a run with that change, they were handovers by sequencers that lagged in applying, and their returns. It was left out.
 - **Counting a waking node's stutter.** A node that was frozen once stalls while it catches up. For its first 5 s, only a further suspicion counts.
 
 The first long stall still costs a takeover. Until it ends it looks like a failure, which must be noticed in 60 ms.
