@@ -113,6 +113,7 @@ Start with [the flush](decisions/flush-and-primary-partition.md), [operation IDs
 - [Requeues wait for the holders that asked in time](decisions/holders-that-wait.md)
 - [Restarts](decisions/restarts.md)
 - [Runs](decisions/runs.md)
+- [Several locks, with capacities](decisions/several-locks.md)
 - [Storage: one shared log and one RocksDB](decisions/storage.md)
 - [Tasks that wait for other tasks](decisions/steps.md)
 - [The cost of a deep backlog](decisions/deep-backlog-reads.md)
