@@ -46,6 +46,31 @@ That one rule also renews a filter that is full or stale, and spares an idle gro
 I had meant to leave a crash's stray blocks to be overwritten. A test that compares whole stores after each crash objected, so a start deletes them.
 Their batches were first an eighth of the cache. With no cache that was a write for each block, which two tests of a slow disk noticed.
 
+All together, the saturated replay went from 19.3 to 17.5 µs, and the one at 30,000 a second from 14.1 to 14.0.
+
+## On five nodes
+
+`./viewq bench --load warehouse --payload 40 --backlog 5000000 --warmup 25s --duration 10s` ran once for each column, on 32 otherwise idle cores, with the first four rows and the sixth of that table. Every answer was right.
+
+| | saturated: before | after | 30,000 a second: before | after |
+|---|---|---|---|---|
+| Thousands of operations a second | 111 | 146 | | |
+| CPU-µs an operation | 197 | 151 | 344 | 341 |
+| Of those, applying; collecting | 85; 27 | 67; 18 | 103; 6 | 100; 7 |
+| A claim's p50 and p99, ms | 274; 1,030 | 204; 773 | 4.4; 8.5 | 4.4; 8.1 |
+| The largest node, MiB | 2,374 | 2,188 | 2,277 | 2,102 |
+| Thousands of tasks loaded a second | 188 | 270 | 281 | 336 |
+
+**The first column is too poor.** The host took a core in that run, and the driver, which had not changed, took 53 µs against 45. By that measure the gain at saturation is a tenth, as in the replay. At 30,000 a second only the memory fell.
+A run with 40 million tasks and a cold page cache did not finish its load in time, on a host that took ten cores. So that target has not been measured.
+
+## Loading
+
+A follower loads a task in under 5 µs, half of it applying, so 300,000 a second keep about 8 of 32 cores busy. [The pace of batches](bulk-load.md) is the limit, and not the busiest zone's thread.
+Counters in five nodes showed a batch in flight for 18 ms, and a pause after 29% of them. The node with the busiest zone sent 42% of all, four at a time.
+
+A pause outlasts the neighbour's word until one of the node's groups has a turn, which can be 50 ms. Ending it from the detector's thread loaded 303,000 tasks a second, which is within the range without. The runs beside it, of 0.4.0 and of a gradual pause, were spoiled by the host. So nothing was changed, and the aim of 1.5 times 0.4.0 is not shown.
+
 ## What did not work
 
 Each ran beside the unchanged build. The figures are a follower's µs for an operation.
