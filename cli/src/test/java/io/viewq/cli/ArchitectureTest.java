@@ -117,7 +117,7 @@ final class ArchitectureTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"group", "admin"})
+  @ValueSource(strings = {"group", "service", "storage", "admin"})
   void aModulesPartsFormNoCycle(String module) {
     slices().matching("io.viewq." + module + ".(*)..").should().beFreeOfCycles().check(CLASSES);
   }

@@ -5,6 +5,7 @@ import static io.viewq.state.tasks.TestBoard.task;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.viewq.protocol.Limits;
+import io.viewq.protocol.testing.KnownIssue;
 import io.viewq.protocol.wire.Cancel;
 import io.viewq.protocol.wire.EnqueuedTask;
 import io.viewq.protocol.wire.Failure;
@@ -54,6 +55,32 @@ class ChangingOrdersTest {
     assertThat(board.enqueue("work", order)).noneMatch(it -> it.getCreated() || it.getConflict());
     assertThat(board.state("extra")).isEqualTo(TaskState.COMPLETED);
     assertThat(board.lookUp("pack").getTask().getWaitingForList()).containsExactly("slow");
+  }
+
+  @Test
+  @KnownIssue("a step that is cancelled while blocked never hears when those before it fall due")
+  void aResendRepeatsACompletedStepBehindOneThatWasCancelledWhileBlocked() {
+    NewTask.Builder[] order = {
+      task("pick"),
+      task("pack").addAfter("pick"),
+      task("label").addAfter("pack"),
+      continuing("ship").addAfter("label")
+    };
+    board.enqueue("work", order);
+    board.apply(completion(board.take("work")));
+    board.pass(KEEP_MILLIS / 2);
+    board.cancel("label");
+    board.apply(completion(board.take("work")));
+
+    for (int i = 0; i < 30; i++) {
+      board.pass(KEEP_MILLIS / 10);
+    }
+
+    assertThat(board.state("ship")).isEqualTo(TaskState.READY);
+    assertThat(board.enqueue("work", order))
+        .filteredOn(EnqueuedTask::getCreated)
+        .extracting(EnqueuedTask::getId)
+        .containsExactly("pick");
   }
 
   @Test

@@ -135,7 +135,7 @@ class ModelTest {
         .as("the lists of queues, and their count")
         .hasSize(3);
     assertThat(sharedRows(calm))
-        .filteredOn(row -> !row.startsWith(Keys.LAST_LOCK_TICKET + "="))
+        .filteredOn(row -> !(sharesLocks && row.startsWith(Keys.LAST_LOCK_TICKET + "=")))
         .hasSize(reference.queues().size() + /* the head of the events */ 1);
   }
 
