@@ -107,3 +107,44 @@ It did not review new tests and checkers, such as `StandbyChecker`, or the bench
 | `SupersededOpenings` | Tells workers apart by zone, and corrects no read | Stricter |
 | The other planted bugs, and tests of `state`, `service`, `api` and `admin` | Ported to the new types | As strict |
 | The bench's other targets | Lower limits, and each trial waits for the clients to return. `--spare-cores` makes a return easier, but is off by default and is printed | Stricter |
+
+## A third reading: promotions, several locks, and changing orders
+
+A third model that had written none of them read the changes to existing tests, checkers, planted bugs, targets and guarantees from 8c462faf on, and the new checks of promotions. It did not run the planted bugs or the bench.
+
+### Eased without cause
+
+| check | how it had been eased | now |
+|---|---|---|
+| `ArchitectureTest` | It checked the packages of `service` and `storage` for cycles, but no longer their parts, which can have one where no packages do | It checks both |
+| `ModelTest` | Every seed could leave the row of lock tickets behind | Only those with shared locks may |
+
+### Narrowed after seeds failed
+
+| check | how | what that hid |
+|---|---|---|
+| `ReferenceZone`, on earlier steps | It does not demand the steps behind a cancelled one. It is still stricter than at 8c462faf | **Repeated work,** in 45 of 6,000 random orders, though the manual said that a resend repeats no pick. It is now a known issue, with a test |
+| `PromotionRun` | A node with a seat beside the lost site crashes, and does not lose power. The directory is not lost while a site's group has a seat on its machines | With both undone, and with a check that no token is given twice, 35 of 400 seeds from 5000100000 waited in vain for a new era, and none gave a wrong answer. In the one that was read the directory had no majority, which is now a known issue |
+| `TwoErasChecker` | It lets a resume count for good, and judges a group that no resume has named by the latest era of any | Not shown. It takes the product's word on which groups are fenced, and judges no leases or locks. `SingleOwnerChecker` is off until the fence is confirmed, since both sides may serve |
+
+Three of 1,500 promotion seeds [still fail](../decisions/promotion-and-its-fence.md#not-closed), and no test holds them.
+
+### Easier, with cause
+
+| check | how | the cause |
+|---|---|---|
+| `AnswerChecks`, `ReferenceZone`, the lab's audit | Allow a kept place, and a short claim under a tight budget. `AnswerChecks` leaves a `next`'s yielding to `ModelTest` | Only once locks are shared, as the manual says |
+| `SingleHolderChecker`, `StepsChecker` | Excuse a capacity or an `add_after` of unknown outcome | It may have been applied |
+| `SameChecksAsLastReleaseTest` | Does not compare the refusal of an enqueue without an ID, or a read that is damaged in a new field. It now demands that both releases' entries can be read | Such an enqueue is a feature |
+| `SimulatedForks` | A copy may fork unprepared if its child's old data is kept | A fenced copy applies its whole tail |
+| `ImportReadingTest` | `locks` is no near miss | It is a field |
+| The bench's `standby` | The keepers' disks are in memory, so **its lag leaves their syncs out** | They must be made full, and share no disk with the site |
+| Guarantees 8 and 14, and a holder that asks in time | Name promotions and `requeue_grace_ms` | Each needs an operator's word |
+
+### As strict, or stricter
+
+| check | verdict |
+|---|---|
+| `RemoveSiteTest`, `SiteRestoreTest`, `UnrecordedForkScenariosTest`, `BoardAudit`, `CostTest`, `ClusterUpgradeTest`, `test_openapi.py`, `test_docs.py` | Stricter |
+| `ComparedReply` and `SampleClient`, which leave out only new fields; `ReadIntervalTest`; `DurableSnapshots`; the readers of encoded events; the four ported planted bugs | As strict |
+| The random commands of the simulator and of fault runs | As strict, but at level 3 the same seed now tells another story |
