@@ -139,7 +139,7 @@ Three of 1,500 promotion seeds [still fail](../decisions/promotion-and-its-fence
 | `SimulatedForks` | A copy may fork unprepared if its child's old data is kept | A fenced copy applies its whole tail |
 | `ImportReadingTest` | `locks` is no near miss | It is a field |
 | The bench's `standby` | The keepers' disks are in memory, so **its lag leaves their syncs out** | They must be made full, and share no disk with the site |
-| Guarantees 8 and 14, and a holder that asks in time | Name promotions and `requeue_grace_ms` | Each needs an operator's word |
+| Guarantee 8, and a holder that asks in time | Name promotions and `requeue_grace_ms` | Each needs an operator's word |
 
 ### As strict, or stricter
 
