@@ -14,6 +14,7 @@ Start with [the flush](decisions/flush-and-primary-partition.md), [operation IDs
 - [A promotion, and its fence](decisions/promotion-and-its-fence.md)
 - [A split that no map knows comes back from its parent](decisions/splits-that-no-map-knows.md)
 - [A standby's copies](decisions/standby-copies.md)
+- [The switch, the gap and the way home](decisions/the-way-home.md)
 
 ### Exactly once
 
