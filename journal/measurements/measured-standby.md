@@ -1,6 +1,7 @@
 # A standby behind a poor uplink
 
 At 5,000 operations a second, behind 90 ms, 20 Mbit/s and 1% loss, a standby's lag was 0.6 to 0.7 s at p99. The target is 1 s.
+The site's claims missed their target beside a standby, and a switch met its own in some runs only.
 
 ## Method
 
@@ -19,8 +20,51 @@ The lag is what a keeper reports, asked every 37 ms. The simulator checks that t
 
 The first copy took 109 s at 11.9 Mbit/s, while the load went on.
 
+## Claims beside a standby
+
+The target, a p99 within a tenth of that without a standby, was missed.
+One run of `--scenario standby --servers 3 --trials 2 --duration 6s --warmup 25s --backlog 10000`, at 91c63a89, on a virtual machine of that size:
+
+| The standby is | claim p99, trial 1 | trial 2 |
+|---|---|---|
+| absent | 5.2 ms | 15.6 ms |
+| current | 41.5 ms | 42.2 ms |
+| stalled | 40.7 ms | 20.4 ms |
+| catching up | 77.8 ms | 102 ms |
+| full | 27.2 ms | 79.1 ms |
+
+During the first copy it was 105 ms. The lag's p99 was 662 and 714 ms, and all 928,264 answers were right.
+The cause is not known. The keepers shared the site's machine, and its host was contended: the virtual cores waited 1,244 s in a run of 211 s.
+
+## A switch
+
+`--scenario standby-switch` has the same load and uplink, and devices that reach both sites directly. The target is a longest wait of 1.5 s. Each row is one run.
+
+| Machine | longest wait, away | home | answers |
+|---|---|---|---|
+| 32 cores, at 91c63a89 | 1,353 ms | 1,145 ms | ended before the final audit |
+| 32 cores, an earlier build | 1,662 ms | 1,302 ms | right |
+| busy | 1,317 ms | 1,393 ms | right |
+| busy | 2,671 ms | 2,259 ms | right |
+| busy, load about 100 | 2,486 ms | 12,911 ms | right |
+
+In the first row a switch took about 30 s, with a p99 below 0.5 s. The wait of 12.9 s began 4 s after the switch had ended, and is not explained.
+With the devices behind the uplink (`standby-switch-far`), at 1,000 operations a second on a busy machine, the waits were 1,269 and 1,809 ms.
+
+## A lost site
+
+`--scenario standby-loss`, with a million tasks, on a busy machine. All answers were right, and importing the exported gap gave all its tasks back.
+
+| | run 1 | run 2 |
+|---|---|---|
+| From `promote` until every zone is read | 12.9 s | 11.5 s |
+| Work missing, all after the reported positions | 214 ms | 193 ms |
+| From the loss until the site's client is answered | 53 s | 8.2 s |
+| From the old nodes' start until they are fenced | 7.6 s | 3.9 s |
+| `gap`, for about 1,000 events | 8.3 s | 4.1 s |
+
 ## Not measured
 
-- The site's claims with and without a standby, on an idle machine. The target is a p99 within a tenth. Four runs on a busy machine cannot tell: with a current standby it was 13% to 503% of that without, and in the last run 50, 18 and 69 ms against 23, 26 and 17.
+- Claims with the keepers on machines of their own.
+- A switch with 5,000 operations a second from behind the uplink, which by estimate do not fit through it.
 - A kernel without BBR, a real uplink, or one that others use too.
-- A standby with a full disk. The simulator shows that the site does not wait for one.
