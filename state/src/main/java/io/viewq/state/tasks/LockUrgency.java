@@ -73,7 +73,9 @@ final class LockUrgency {
       budget.spendOnTask();
       Rank rank = entry.rank();
       long queue = isRanked ? queueOf(entry) : rank.queue();
-      if (rank.value() < priority && !isPaused(lanes, queue) && counts.test(rank.inQueue(queue))) {
+      if (rank.value() < priority
+          && !isPaused(lanes, queue)
+          && anyCountsFrom(lanes, rank.inQueue(queue), priority, counts)) {
         return true;
       } else if (rank.value() >= priority && isRanked) {
         break;
@@ -81,6 +83,23 @@ final class LockUrgency {
       entry = firstReady(index, isRanked ? rank.next() : Rank.startOfQueue(queue + 1));
     }
     return false;
+  }
+
+  /**
+   * Looks a short way down a lane. Its front may be waiting for another lock, and no claim moves it
+   * aside while this one goes from each completion to its {@code next}.
+   */
+  private boolean anyCountsFrom(Key lanes, Rank front, long priority, Predicate<Rank> counts) {
+    Rank rank = front;
+    for (int seen = 1; !counts.test(rank); seen++) {
+      IndexEntry next = seen < KeptLocks.FIRST_IN_LINE ? firstReady(lanes, rank.next()) : null;
+      if (next == null || next.rank().queue() != front.queue() || next.rank().value() >= priority) {
+        return false;
+      }
+      budget.spendOnTask();
+      rank = next.rank();
+    }
+    return true;
   }
 
   /** Returns its most urgent ready task in an unpaused queue. Must follow {@link #prepare}. */

@@ -76,9 +76,10 @@ final class ReferenceLocks {
     return lastPlacesOf(item)
         .anyMatch(
             lock ->
-                wanting(lock).findAny().isEmpty()
-                    ? freed.contains(lock) && isOutranked(item, lock)
-                    : wanting(lock).anyMatch(it -> isSurelyKeptFor(it, item)));
+                (freed.contains(lock)
+                        && wanting(lock).count() < KeptLocks.FIRST_IN_LINE
+                        && isOutranked(item, lock))
+                    || wanting(lock).anyMatch(it -> isSurelyKeptFor(it, item)));
   }
 
   /** The claim that reaches a task attends that task's own queue. */

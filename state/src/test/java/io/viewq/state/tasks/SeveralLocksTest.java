@@ -167,6 +167,24 @@ class SeveralLocksTest {
     assertThat(board.claim(1, "pick")).hasSize(1);
   }
 
+  /** With many queues, the lock's tasks are compared by way of a ranking. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 100})
+  void nextYieldsToAnUrgentTaskBehindOnesThatCannotGetTheirOtherLocks(int furtherQueues) {
+    Queue<ClaimedTask> held = beginStream("pick");
+    IntStream.range(0, furtherQueues).forEach(i -> board.enqueue("q" + i, task("q" + i, "a")));
+    for (int i = 1; i < KeptLocks.FIRST_IN_LINE; i++) {
+      board.enqueue("other", task("h" + i, "p" + i));
+      board.take("other");
+      board.enqueue("rush", task("stuck" + i, "a", "p" + i).setPriority(URGENT));
+    }
+    board.pass(2 * TaskQueue.DEFAULT_SETTINGS.getLeaseMs());
+    board.enqueue("rush", task("single", "a").setPriority(URGENT));
+
+    assertThat(completeWithNext(held.remove())).isEmpty();
+    assertThat(ids(board.claim(1, "rush"))).containsExactly("single");
+  }
+
   @Test
   void onlyTheLastPlaceIsKeptAndOnlyFromLessUrgentTasks() {
     setCapacity("aisle", 3);
