@@ -24,3 +24,5 @@ The likely cause is still [the shared disk](../decisions/fewer-bytes.md), though
 An earlier set of three, on a host that took up to 13 cores, gave 73,000 to 183,000 against 38,000 to 126,000. It says little, but for every answer being right there too.
 
 [On five machines with a deep backlog](where-the-time-goes.md#with-the-new-engine) no gain showed. `bench/compare`, 16,384 devices, HTTP, a cold store of 40 million, recalls and the feed have not been timed on a quiet machine.
+
+[A later entry](what-saturation-waits-for.md) traces the idle cores, and has newer figures.

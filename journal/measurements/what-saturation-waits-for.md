@@ -39,9 +39,23 @@ Gathering would save applying, but a replica's lag is judged by its large delive
 Three guesses were wrong. The window seemed to be the limit, since most calls passed through its queue. A smaller log seemed to save a tenth of the CPU, but the run that it was compared with was the first on a fresh guest, which is slow to touch new memory.
 And the Java client's review of its pending requests took a sixth of the load's time on a busy machine, but a fifteenth on the calm one. The rest of that profile is flat.
 
+## Beside 0.4.0
+
+`0be1e756` and `6bcf17e0` took turns under the same driver, **once each**, for 7 or 8 s after 13 to 22. A cell has the old figure and then the new.
+
+| | thousands a second | ratio, and its target | CPU-µs an operation | ratio, and its target | a claim's p50 and p99, ms | cores that the host took |
+|---|---|---|---|---|---|---|
+| `bench/compare`, 64 queues | 230; **470** | 2.0; 2.5 | 80; 41 | 0.51; 0.5 | | 6.4; 1.9 |
+| One queue | 133; **225** | 1.7; 3 | 72; 43 | 0.60; 0.5 | | 0.5; 1.2 |
+| `./viewq bench` | 238; **392** | 1.65; 1.5 | 87; 49 | 0.56; 0.5 | 16 and 37; 9.8 and 24 | 2.5; 1.2 |
+| The warehouse load with 200,000 tasks | 30 | | 461; **361** | 0.78; 0.55 | 6.1 and 18; 5.3 and 10 | 1.4; 0.1 |
+
+The host took more from the old build in three rows, which flatters the new. **The first row's fair ratio is nearer 1.6**: in an earlier run that lost one core, 0.4.0 reached 294,000 at 73 µs.
+So only the waits and `./viewq bench`'s rate meet their targets. Aeron Cluster reached 614,000 on 64 queues, in another run that lost four cores. 16,384 devices in `./viewq bench` were not timed.
+
 ## What stands in the way
 
-The load takes 11.5 µs an operation, and 30 cores can be kept busy. So 800,000 a second leaves the nodes 26 µs, where they take 37. Halving all that is not applying would just get there, and no method in those threads has 2% of a node.
+The load takes 11.5 µs an operation, and 30 cores can be kept busy. So 800,000 a second leaves the nodes 26 µs, where they take 37. Halving all that is not applying would not quite get there, and no method in those threads has 2% of a node.
 A fifth of the apply threads' time is admission and answers. The rest is done five times.
 
 At 30,000 a second, each cheaper way to order [costs a millisecond for 30 to 40 µs](../decisions/beat.md). Applying and the client threads take about 100 and 85 µs there, five and twenty times their saturated cost.
