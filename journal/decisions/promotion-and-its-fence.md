@@ -56,16 +56,27 @@ The first 61 seeds passed, and the first version had these faults all the same:
 
 One seed set a whole disk aside after a crash. That was the simulator: with the real directory, a committed snapshot had never been durable there.
 
+### A directory that has yet to be reminded
+
+Three seeds recovered the directory from before the promotion, and it acted before the new side had reminded it.
+
+| seed | what happened | cause | now |
+|---|---|---|---|
+| 5000001095 | The old side answered a session of the new with 410 | The directory told it that nothing was newer | It answers 503 while a node that may know of a promotion is unheard |
+| 5000000291 | A split's child waited for good | The directory decided a split that the promotion had called off. The parent then went to the new side, and the child kept its seats at the old | The decision waits for the same nodes |
+| 5000000426 | The standby never became current | Another site's zone was being split off for the promoted one. Taking the promotion back restored the targets of decided children only, so this one went to the keepers' nodes | It restores those of undecided children too |
+
+A node counts as heard only once the map has all that it knows, so the marks that hold back new groups serve here too. Only the nodes of the standby's host are awaited, and during a switch those of both places. To await all would let any dead node hold these splits up. Reseating the child with its parent, as the promotion is taken back, had been tried for the second seed, and did not mend it.
+
 ## Measured
 
-Of the seeds 5000000000 to 5000001499, 1,497 passed, in 406 s on five threads. At over a CPU-second each, the goal of 50,000 was not reached. The three that failed all recover the directory from before the promotion, and are listed below.
+Of the seeds 5000000000 to 5000001499, 1,497 passed, in 406 s on five threads. At over a CPU-second each, the goal of 50,000 was not reached. The three that failed are explained above. With their fixes, they and the first 80 seeds pass. The rest were not run again.
 
 On nine secure nodes with 100,000 tasks, on a crowded machine, a site was cut off and promoted by a command that was killed and repeated. Both sides served, the fence was confirmed 2 s after the link returned, and an undoing took 6 s and brought the gap's enqueue and claim back. That is one run.
 
 ## Not closed
 
-- **A directory that has forgotten a promotion can go on with a split that this had called off**, before a host reminds it. In 5000000291 the old side forked the child as it was being fenced, and the child then waited for good, unfounded. Whether `recover` mends that was not tried. Reseating the child with its parent, as the promotion is taken back, did not. 5000000426 ends with the same symptom after a move, and was not traced.
-- In that same moment the directory tells the old side that nothing is newer, so a session of the new side gets 410 there (5000001095).
+- A directory that is recovered from before the standby was added cannot know whom to wait for, so the old side can still answer 410. That follows from the code, and has no test.
 - A feed's reader that is behind the gap is not told that there was one. Only one that has passed its start gets 410.
 - With three sites, the directory has two replicas left after one is lost. If one of those then loses power, no promotion is granted until the site returns or the directory is recovered.
 - A directory that has forgotten a promotion takes it back only if it knows all its nodes and groups. Otherwise the later era still wins, but the fence is gone, and old data is set aside.

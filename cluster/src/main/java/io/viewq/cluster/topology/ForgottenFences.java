@@ -22,10 +22,11 @@ public record ForgottenFences(Topology present, Topology older) {
     for (Site site : sites()) {
       List<Placement> groups = new ArrayList<>(next.groups());
       // One that had kept its majority in the middle of a move must not go on to the lost place.
+      // Nor must the child of a split that is yet to be decided.
       Pool.numbersOf(older, site.name()).stream()
           .filter(
               group ->
-                  isSameGroup(group)
+                  hasSameOrigin(group)
                       && older.group(group).target().stream()
                           .allMatch(it -> present.lists(it, older)))
           .forEach(
@@ -67,10 +68,13 @@ public record ForgottenFences(Topology present, Topology older) {
   }
 
   private boolean isSameGroup(int group) {
+    return hasSameOrigin(group) && present.splitOf(group).map(GroupSplit::isDecided).orElse(true);
+  }
+
+  private boolean hasSameOrigin(int group) {
     return present.hasGroup(group)
         && present
             .splitOf(group)
-            .filter(GroupSplit::isDecided)
             .map(GroupSplit::version)
             .equals(older.splitOf(group).map(GroupSplit::version));
   }

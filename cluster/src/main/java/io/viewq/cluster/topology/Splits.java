@@ -144,7 +144,9 @@ record Splits(ClusterConfig cluster) {
 
   /**
    * It waits neither for a node that is being emptied nor for one that the parent is moving to,
-   * since either may be dead. The parent takes that step again after the split.
+   * since either may be dead. The parent takes that step again after the split. It does wait for
+   * nodes that may know of a promotion which a recovery has forgotten, and which has called the
+   * split off.
    */
   private static Topology decideIfReady(Topology map, GroupSplit split) {
     Placement parent = map.group(split.parent());
@@ -152,7 +154,8 @@ record Splits(ClusterConfig cluster) {
         hasMajority(map, split)
             && Placement.without(parent.replicas(), split.copied()).stream()
                 .flatMap(node -> map.find(node).stream())
-                .noneMatch(Member::takesReplicas);
+                .noneMatch(Member::takesReplicas)
+            && !UnheardNodes.mayKnowOfPromotion(map, split.parent());
     if (isReady && parent.assignment().isSettled()) {
       Placement child = Placement.at(parent.replicas()).towards(map.group(split.child()).target());
       return place(map.with(split.decided()), split.child(), child);

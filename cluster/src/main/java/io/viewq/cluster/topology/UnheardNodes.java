@@ -1,5 +1,7 @@
 package io.viewq.cluster.topology;
 
+import static java.util.Objects.requireNonNull;
+
 import io.viewq.group.NodeId;
 import java.util.Collection;
 import java.util.List;
@@ -34,6 +36,26 @@ public final class UnheardNodes {
   /** Whether they are enough to be serving a group that the map lacks. */
   public static boolean mayServeAGroup(Topology map) {
     return Majority.spare(in(map).size(), map.group(0).target().size()) >= 0;
+  }
+
+  /**
+   * Whether any of them is where the group may have been promoted to. A switch that is under way
+   * can be promoted either way, so both places count.
+   */
+  public static boolean mayKnowOfPromotion(Topology map, int group) {
+    return in(map).stream()
+        .map(node -> map.member(node).site())
+        .distinct()
+        .anyMatch(
+            place ->
+                Standbys.sitesOf(map).stream()
+                    .filter(site -> mayBePromotedTo(place, site))
+                    .anyMatch(site -> Standbys.covers(map, site.name(), group)));
+  }
+
+  private static boolean mayBePromotedTo(String place, Site site) {
+    Standby standby = requireNonNull(site.standby());
+    return place.equals(standby.host()) || (standby.switching() && place.equals(site.place()));
   }
 
   /** Says what they may know, and what to do about that. */

@@ -174,6 +174,31 @@ class PromotionsTest {
   }
 
   @Test
+  void aPromotionThatIsTakenBackRedirectsTheChildOfAnUndecidedSplit() {
+    Topology before = cluster.make(new MapChange.MoveZones(List.of("b-dock"), "a")).map;
+    int child = before.splits().getFirst().child();
+    Topology promoted = cluster.make(promote("h")).map;
+
+    Topology reminded = new Adoption(before, promoted).adopted();
+
+    assertThat(before.group(child).target()).hasSameElementsAs(nodes(1, 2, 3));
+    assertThat(reminded.group(child).target()).hasSameElementsAs(keepers);
+  }
+
+  @Test
+  void aSplitWaitsOnlyForThoseUnheardNodesThatMayKnowOfAPromotion() {
+    cluster.make(new MapChange.Halve(2, 0, 0));
+    int child = cluster.map.splits().getFirst().child();
+    cluster.map = UnheardNodes.marking(cluster.map, List.of(new NodeId(4), keepers.getFirst()));
+
+    nodes(1, 2, 3).forEach(node -> cluster.make(new MapChange.Copied(child, node)));
+    assertThat(cluster.map.splits().getFirst().isDecided()).isFalse();
+
+    cluster.make(new MapChange.Started(keepers.getFirst()));
+    assertThat(cluster.map.splits().getFirst().isDecided()).isTrue();
+  }
+
+  @Test
   void oldDataIsDiscardedOnlyOnceTheNewEraHasBegunAndTheOldHasStopped() {
     long earlier = cluster.map.version();
     cluster.make(promote("h"));

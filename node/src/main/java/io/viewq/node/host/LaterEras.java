@@ -2,6 +2,7 @@ package io.viewq.node.host;
 
 import io.viewq.cluster.topology.Standbys;
 import io.viewq.cluster.topology.Topology;
+import io.viewq.cluster.topology.UnheardNodes;
 import io.viewq.group.Checkpoint;
 import io.viewq.node.directory.MapSource;
 import io.viewq.state.NamedEra;
@@ -35,7 +36,8 @@ final class LaterEras {
 
   /**
    * Whether the request must wait for the directory's word. If that leaves the replica serving, the
-   * era was another cluster's, or made up.
+   * era was another cluster's, or made up. A recovered directory's word counts only once it has
+   * heard the nodes that would remind it.
    */
   boolean doubts(HostedGroup group, ValidRequest request) {
     if (!isPromotable(group.number())) {
@@ -50,7 +52,8 @@ final class LaterEras {
     if (tickets.size() >= MOST_REMEMBERED) {
       tickets.clear();
     }
-    return !directory.isAnswered(tickets.computeIfAbsent(era, _ -> directory.ask()));
+    return !directory.isAnswered(tickets.computeIfAbsent(era, _ -> directory.ask()))
+        || UnheardNodes.mayKnowOfPromotion(directory.map(), group.number());
   }
 
   @SuppressWarnings("ReferenceEquality") // A map is immutable.

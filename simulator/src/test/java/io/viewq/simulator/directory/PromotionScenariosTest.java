@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.viewq.cluster.topology.Fence;
 import io.viewq.cluster.topology.Fences;
+import io.viewq.cluster.topology.GroupSplit;
 import io.viewq.cluster.topology.Topology;
 import io.viewq.group.Status;
 import io.viewq.group.copy.Copy;
@@ -209,6 +210,56 @@ final class PromotionScenariosTest {
     assertThat(map.site(SITE).orElseThrow().place()).isEqualTo(HOST);
     story.requireKeptAsTold(fence);
     story.requireGapIsKept(fence);
+  }
+
+  @Test
+  void aDirectoryThatHasForgottenThePromotionLetsNoSessionOfTheNewSideBeEnded() {
+    OldCopies before = story.story.copy();
+    Fence fence = promoteWhileCutOff();
+    forgetOutOfTheHostsReach(before);
+    long strays = strays();
+
+    machines.await("many robots stray", 120_000, () -> strays() > strays + 10);
+
+    story.story.reunite();
+    story.requireKeptAsTold(fence);
+  }
+
+  @Test
+  void aDirectoryThatHasForgottenThePromotionDecidesNoSplitThatThisCalledOff() {
+    machines.cutOff(old);
+    assertThat(operator.move(ZONE, "")).isTrue();
+    OldCopies before = story.story.copy();
+    story.recover(story.promote(HOST).orElseThrow());
+    forgetOutOfTheHostsReach(before);
+
+    machines.await(
+        "the old side has done its part",
+        60_000,
+        () -> split().isDecided() || split().copied().size() == REPLICAS);
+    story.story.reunite();
+
+    assertThat(split().stage()).isEqualTo(GroupSplit.Stage.CALLED_OFF);
+    story.requireKept(copied);
+  }
+
+  /** The recovered directory then hears the old side, and nobody who knows of the promotion. */
+  private void forgetOutOfTheHostsReach(OldCopies before) {
+    story.story.forget(before, Set.of());
+    machines.reunite();
+    machines.cutOff(story.machinesAt(HOST));
+    machines.await(
+        "the old side has the recovered map",
+        60_000,
+        () -> old.stream().allMatch(it -> it.running().orElseThrow().map().directoryEra() > 0));
+  }
+
+  private GroupSplit split() {
+    return operator.map().splits().getFirst();
+  }
+
+  private long strays() {
+    return world.trace().reached().getOrDefault("later session at the old side", 0L);
   }
 
   /** Leaves the old side with an enqueue that the standby lacks. */
