@@ -26,8 +26,8 @@ A cycle depends on the state, so its refusal is a 409 that is remembered. A 400 
 
 - **Repeats.** A repeat had to name all that its task still waits for, so after an `add_after` the original order would have become a conflict. The added ids are kept apart, and a repeat may name them or not.
 - **Earlier steps.** Only completed steps were kept from being forgotten. With `continue`, a resend after a day would have made the cancelled pick anew. Now every finished step is kept.
-  The first wording also promised the steps *behind* a cancelled one, and `ModelTest` broke it in 4 of 114 seeds. By our reading, a task that is cancelled while blocked drops its links, and so never hears when those steps fall due. They are renewed when a walk finds them, but not promised.
-  That does repeat work. Of 6,000 random orders of three to five steps whose last one continued, a late resend made an earlier step anew in 45. It is a known issue.
+  The first wording also promised the steps *behind* a cancelled one, and `ModelTest` broke it in 4 of 114 seeds. By our reading, a task that is cancelled while blocked drops its links, and so never hears when those steps fall due. So the promise was narrowed.
+  That hid repeated work. Of 6,000 random orders of three to five steps whose last one continued, a late resend made an earlier step anew in 45. The wide promise [now holds](earlier-steps.md#behind-a-cancelled-step).
 - **Recalls.** A task can now go on because its step is recalled, before the recall has reached that. So the enqueue makes the step's cancellation first, and the feed keeps causes before effects.
 
 ## A wave's listing

@@ -35,6 +35,22 @@ A renewed task loses its result at its first deadline, so large results never ne
 A walk that was cut at 1,000 steps still marked each renewed step as safe with all before it. A model that tested on real processes put one truck behind 100 packs of 12 picks each. The ships' own walks then stopped at the packs, and 288 picks were forgotten.
 A cut walk now vouches for nothing. So every dependant of a chain that long walks it anew.
 
+## Behind a cancelled step
+
+A task that is cancelled while blocked drops its links, and one that is cancelled as it is enqueued never has any. So when the step in front of it finished, nobody took over that step's alarm, and a task with `on_cancelled: "continue"` lost the picks behind it.
+
+| option, by reading | verdict |
+|---|---|
+| Walk on through unfinished steps | `add_after` can give such a step an older one after the walk |
+| Keep the cancelled task's links | A task that is enqueued later needs links of its own, and every reader of links must skip them |
+| Every task renews its old steps as it finishes | All slow orders pay, and a long chain pays 1,000 look-ups for each completion |
+| The walk marks the unfinished steps behind a cancelled one | Chosen. It takes one bit in a row, and the work is the timers' |
+
+A task that is cancelled while blocked counts as due at once, so its unfinished dependants walk, present or future. A marked task leaves a last alarm as it finishes, which renews the steps before it for a whole window.
+The archive needs rising deadlines, so that window begins at the answer. `ModelTest` therefore lets the timers run once before its last long pause, after which nothing may be left.
+
+`RandomOrdersTest` passes 20,000 slow orders with cancellations, `add_after` and late timers. It fails on the old code, without the mark, and if a cancelled task is not due at once. It missed a last alarm that renews only what is due within half a window, so `ChangingOrdersTest` has that case.
+
 ## Checks
 
 `ReferenceZone` knows nothing of alarms. It follows `after` from every unfinished task, and fails if the board has forgotten one of those. Each of these changes was made alone:

@@ -123,7 +123,7 @@ A third model that had written none of them read the changes to existing tests, 
 
 | check | how | what that hid |
 |---|---|---|
-| `ReferenceZone`, on earlier steps | It does not demand the steps behind a cancelled one. It is still stricter than at 8c462faf | **Repeated work,** in 45 of 6,000 random orders, though the manual said that a resend repeats no pick. It is now a known issue, with a test |
+| `ReferenceZone`, on earlier steps | For a time it did not demand the steps behind a cancelled one | **Repeated work,** in 45 of 6,000 random orders, though the manual said that a resend repeats no pick. That is [fixed](../decisions/earlier-steps.md#behind-a-cancelled-step), and the check is wide again |
 | `PromotionRun` | A node with a seat beside the lost site crashes, and does not lose power. The directory is not lost while a site's group has a seat on its machines | With both undone, and with a check that no token is given twice, 35 of 400 seeds from 5000100000 waited in vain for a new era, and none gave a wrong answer. In the one that was read the directory had no majority, which is now a known issue |
 | `TwoErasChecker` | It lets a resume count for good, and judges a group that no resume has named by the latest era of any | Not shown. It takes the product's word on which groups are fenced, and judges no leases or locks. `SingleOwnerChecker` is off until the fence is confirmed, since both sides may serve |
 

@@ -39,6 +39,9 @@ final class AwaitedIds {
 
   static final long NEVER = Long.MAX_VALUE;
 
+  /** One that this request cancels. The steps before it may be due at any time. */
+  private static final Step CANCELLED_NOW = new Step(TaskState.CANCELLED, 0);
+
   private final Tables tables;
   private final String zone;
   private final long nowMillis;
@@ -72,10 +75,7 @@ final class AwaitedIds {
       Verdict verdict = isCreated ? judge(task.after(), task.survivesCancelled()) : Verdict.FREE;
       if (isCreated && id != null) {
         steps.put(
-            id,
-            verdict.cancelled() == null
-                ? new Step(TaskState.BLOCKED, NEVER)
-                : cancelledNow(verdict.finishedDueMillis()));
+            id, verdict.cancelled() == null ? new Step(TaskState.BLOCKED, NEVER) : CANCELLED_NOW);
       }
       verdicts.add(verdict);
     }
@@ -114,14 +114,9 @@ final class AwaitedIds {
   private Step lookUp(String id) {
     IdUse use = IdUse.of(Keys.task(zone, id), tables, nowMillis);
     if (use.live() != null && use.state() == TaskState.CANCELLED) { // A recall has yet to reach it.
-      return cancelledNow(EarlierSteps.earlierOf(NEVER, use.live().stepsAlarm));
+      return CANCELLED_NOW;
     }
     FinishedTask finished = use.finished();
     return new Step(use.state(), finished == null ? NEVER : EarlierSteps.dueMillisOf(finished));
-  }
-
-  private Step cancelledNow(long earlierDueMillis) {
-    return new Step(
-        TaskState.CANCELLED, Math.min(earlierDueMillis, tables.finished().deadlineFrom(nowMillis)));
   }
 }

@@ -77,6 +77,7 @@ final class Dependants {
         tables.budget().spendOnTask();
       }
     }
+    tables.earlierSteps().noteEnd(task, nowMillis);
     if (task.dependants != 0) {
       String cancelledId = last == TaskState.CANCELLED ? task.id() : null;
       Rank alarm =
@@ -91,7 +92,6 @@ final class Dependants {
               Name.textOf(tables.events().by()),
               alarm));
     }
-    tables.earlierSteps().noteEnd(task);
   }
 
   /**

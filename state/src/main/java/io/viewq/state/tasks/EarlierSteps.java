@@ -1,8 +1,10 @@
 package io.viewq.state.tasks;
 
+import io.viewq.protocol.wire.TaskState;
 import io.viewq.rows.Key;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -18,6 +20,11 @@ import org.jspecify.annotations.Nullable;
  * {@link FinishedTasks} forgets nothing from the time of an alarm that is yet to be answered, so a
  * late timer or an outage does no harm.
  *
+ * <p>A task that is cancelled while blocked hears no more of the steps that it waited for. So it
+ * counts as due at once, and a walk through it marks those that are unfinished. When a marked task
+ * finishes, it leaves a <em>last alarm</em>, which renews the steps before it for the whole
+ * keep-finished time. Whoever marked it walks again within that time.
+ *
  * <p>Alarms are on the clock of {@link Ledger#keepingClockAt}.
  */
 record EarlierSteps(Tables tables) {
@@ -32,19 +39,26 @@ record EarlierSteps(Tables tables) {
   /** A step that is soon to be forgotten, or has such steps before it. */
   private record Due(Key key, long deadlineMillis) {}
 
+  /** When the first of the steps that a walk has met is due, and how much work it was. */
+  private record Walk(long nextMillis, int lookUps) {}
+
   /** Returns when the first of a finished task and the steps before it may be forgotten. */
   static long dueMillisOf(FinishedTask finished) {
     return earlierOf(finished.deadlineMillis(), finished.task().stepsAlarm);
   }
 
-  static long earlierOf(long millis, @Nullable Rank alarm) {
+  private static long earlierOf(long millis, @Nullable Rank alarm) {
     return alarm == null ? millis : Math.min(millis, alarm.value());
   }
 
   /** Takes a task that has just named finished ones, and the least {@link #dueMillisOf} those. */
   void watchNew(Task task, long dueMillis, long nowMillis) {
-    // An alarm in the past would bring back what some replicas have dropped.
-    watch(task, Math.max(dueMillis, tables.finished().forgettingMillisAt(nowMillis) + 1));
+    watch(task, Math.max(dueMillis, soonestMillis(nowMillis)));
+  }
+
+  /** An earlier alarm would bring back what some replicas have dropped. */
+  private long soonestMillis(long nowMillis) {
+    return tables.finished().forgettingMillisAt(nowMillis) + 1;
   }
 
   /**
@@ -65,11 +79,23 @@ record EarlierSteps(Tables tables) {
     return add(dueMillis, Keys.dependants(task.dependants));
   }
 
-  /** Must hear of each task that is finishing. Its row keeps the alarm's time. */
-  void noteEnd(Task task) {
-    if (task.stepsAlarm != null) {
-      remove(task.stepsAlarm);
-      task.stepsAlarm = Rank.of(task.stepsAlarm.value(), 0);
+  /**
+   * Must hear of each task that is finishing, before {@link #handOver}. Its row keeps the time at
+   * which the steps before it are due.
+   */
+  void noteEnd(Task task, long nowMillis) {
+    Rank alarm = task.stepsAlarm;
+    if (task.prerequisites != null && tables.budget().version().isAtLeast(LogVersion.V8)) {
+      task.waits = EnqueuedWaits.ofBlocked(task, task.prerequisites);
+      task.stepsAlarm = Rank.of(soonestMillis(nowMillis), 0);
+    } else if (alarm != null) {
+      task.stepsAlarm = Rank.of(alarm.value(), 0);
+    }
+    if (task.isBehindCancelled) {
+      add(soonestMillis(nowMillis), task.key);
+    }
+    if (alarm != null) {
+      remove(alarm);
     }
   }
 
@@ -93,27 +119,47 @@ record EarlierSteps(Tables tables) {
     WatchedIndex alarms = tables.finished().alarms;
     for (int lookUps = 0; lookUps < LOOK_UPS_PER_RUN && nextMillis() <= nowMillis; ) {
       tables.room().make();
-      Key key = Linked.row(alarms.first(), alarms.key).target();
-      if (!Keys.isOfTask(key)) {
+      IndexEntry alarm = Linked.row(alarms.first(), alarms.key);
+      if (!Keys.isOfTask(alarm.target())) {
         return; // It has been handed over, and a job is passing it on.
       }
-      lookUps += 1 + answer(key, nowMillis);
+      lookUps += 1 + answer(alarm, nowMillis);
     }
   }
 
   /** Returns how many steps it has looked up. */
-  private int answer(Key key, long nowMillis) {
-    Task unfinished = Linked.row(tables.peek(key), key);
-    String zone = unfinished.zone.text();
+  private int answer(IndexEntry alarm, long nowMillis) {
+    Key key = alarm.target();
+    long deadlineMillis = tables.finished().deadlineFrom(nowMillis);
+    Task unfinished = tables.peek(key);
+    if (unfinished == null || !alarm.rank().equals(unfinished.stepsAlarm)) {
+      // It is a last alarm. Its task may have been purged, or its id reopened.
+      FinishedTask ended = tables.finished().lookUp(key, 0, nowMillis);
+      int lookUps = ended == null ? 0 : walk(ended.task(), deadlineMillis, nowMillis).lookUps();
+      remove(alarm.rank());
+      return lookUps;
+    }
+    // A step that many tasks share is renewed by the first of them only.
+    long soonMillis = deadlineMillis - tables.ledger().keepFinishedMillis / 2;
+    Walk walk = walk(unfinished, soonMillis, nowMillis);
+    Task task = Linked.row(tables.find(key), key);
+    setAlarm(task, walk.nextMillis());
+    tables.live().changed(task);
+    return walk.lookUps();
+  }
+
+  /** Renews the steps before a task that are due before {@code soonMillis}. */
+  private Walk walk(Task from, long soonMillis, long nowMillis) {
+    String zone = from.zone.text();
     FinishedTasks finished = tables.finished();
     long nextMillis = finished.deadlineFrom(nowMillis);
-    // A step that many tasks share is renewed by the first of them only.
-    long soonMillis = nextMillis - tables.ledger().keepFinishedMillis / 2;
 
     List<String> steps = new ArrayList<>();
     Set<String> seen = new HashSet<>();
     List<Due> due = new ArrayList<>();
-    boolean hasSeenAll = addStepsBefore(unfinished, steps, seen);
+    Set<String> behindCancelled = new LinkedHashSet<>();
+    boolean hasSeenAll = addStepsBefore(from, steps, seen);
+    noteIfCancelled(from, seen, behindCancelled);
     for (int i = 0; i < steps.size(); i++) {
       tables.room().make();
       FinishedTask step = finished.lookUp(Keys.task(zone, steps.get(i)), 0, nowMillis);
@@ -125,8 +171,10 @@ record EarlierSteps(Tables tables) {
       } else {
         due.add(new Due(step.task().key, step.deadlineMillis()));
         hasSeenAll &= addStepsBefore(step.task(), steps, seen);
+        noteIfCancelled(step.task(), seen, behindCancelled);
       }
     }
+    behindCancelled.forEach(id -> markIfUnfinished(Keys.task(zone, id)));
     for (Due step : due) {
       tables.room().make();
       if (hasSeenAll) {
@@ -138,16 +186,35 @@ record EarlierSteps(Tables tables) {
         nextMillis = Math.min(nextMillis, step.deadlineMillis());
       }
     }
+    return new Walk(nextMillis, steps.size() + behindCancelled.size() + due.size());
+  }
 
-    Task task = Linked.row(tables.find(key), key);
-    setAlarm(task, nextMillis);
-    tables.live().changed(task);
-    return steps.size() + due.size();
+  private static void noteIfCancelled(Task task, Set<String> seen, Set<String> behindCancelled) {
+    if (task.state == TaskState.CANCELLED) {
+      idsBefore(task).stream().filter(seen::contains).forEach(behindCancelled::add);
+    }
+  }
+
+  /** One that is not blocked and has no alarm has no steps before it, and never will have. */
+  private void markIfUnfinished(Key key) {
+    tables.room().make();
+    Task step = tables.peek(key);
+    if (step != null
+        && !step.isBehindCancelled
+        && (step.prerequisites != null || step.stepsAlarm != null)) {
+      Task task = Linked.row(tables.find(key), key);
+      task.isBehindCancelled = true;
+      tables.live().changed(task);
+    }
+  }
+
+  private static List<String> idsBefore(Task task) {
+    return task.waits == null ? List.of() : task.waits.allIds();
   }
 
   /** Returns false if some found no room. */
   private static boolean addStepsBefore(Task task, List<String> steps, Set<String> seen) {
-    for (String id : task.waits == null ? List.<String>of() : task.waits.allIds()) {
+    for (String id : idsBefore(task)) {
       if (!seen.contains(id)) {
         if (steps.size() == MOST_STEPS) {
           return false;

@@ -86,6 +86,9 @@ final class Task extends Slot implements EventSubject {
   /** Null unless it has finished {@link EarlierSteps}. */
   @Nullable Rank stepsAlarm;
 
+  /** Whether a walk of {@link EarlierSteps} has come to it through a cancelled task. */
+  boolean isBehindCancelled;
+
   // By the WallClock. Each is 0 unless it applies and release 0.3.0 or a later one has seen it.
   long enqueuedAtMillis;
   long claimedAtMillis;
@@ -247,6 +250,7 @@ final class Task extends Slot implements EventSubject {
     uncountedAttempts = 0;
     dependants = 0;
     prerequisites = null;
+    isBehindCancelled = false;
   }
 
   int countedAttempts() {

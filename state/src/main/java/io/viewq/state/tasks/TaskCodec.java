@@ -46,7 +46,8 @@ final class TaskCodec implements RowCodec<Task> {
   private static final int HAS_STEPS_ALARM = 1 << 23;
   private static final int HAS_LOCKS = 1 << 24;
   private static final int SURVIVES_CANCELLED = 1 << 25;
-  private static final int ALL_BITS = (1 << 26) - 1;
+  private static final int IS_BEHIND_CANCELLED = 1 << 26;
+  private static final int ALL_BITS = (1 << 27) - 1;
 
   /** A lock's name, its handle and the two keys in that, without their texts. */
   private static final int LOCK_BYTES = 192;
@@ -115,7 +116,8 @@ final class TaskCodec implements RowCodec<Task> {
             | (task.firstQueue != null ? HAS_FIRST_QUEUE : 0)
             | (task.stepsAlarm != null ? HAS_STEPS_ALARM : 0)
             | (task.locks != null ? HAS_LOCKS : 0)
-            | (task.survivesCancelled ? SURVIVES_CANCELLED : 0));
+            | (task.survivesCancelled ? SURVIVES_CANCELLED : 0)
+            | (task.isBehindCancelled ? IS_BEHIND_CANCELLED : 0));
     if (task.inlinePayload != null) {
       out.bytes(task.inlinePayload);
     }
@@ -183,6 +185,7 @@ final class TaskCodec implements RowCodec<Task> {
     task.resumed = (bits & HAS_RESUMED) == 0 ? 0 : in.unsignedInt();
     task.isCrashLooping = (bits & IS_CRASH_LOOPING) != 0;
     task.survivesCancelled = (bits & SURVIVES_CANCELLED) != 0;
+    task.isBehindCancelled = (bits & IS_BEHIND_CANCELLED) != 0;
     task.dependants = (bits & HAS_DEPENDANTS) == 0 ? 0 : in.unsigned();
     task.prerequisites = (bits & HAS_PREREQUISITES) == 0 ? null : Prerequisites.read(in);
     task.digest = (bits & HAS_DIGEST) == 0 ? RepeatCheck.NO_DIGEST : in.fixedInt();

@@ -33,6 +33,7 @@ final class BoardAudit {
 
   private final Tables tables;
   private final Name zone;
+  private final long nowMillis;
 
   /** The number of the run of each task that is in one. */
   private final Map<Key, Long> runs = new HashMap<>();
@@ -41,14 +42,15 @@ final class BoardAudit {
   private final Set<IndexEntry> notices = new HashSet<>();
   private final Map<String, Task> tasks = new TreeMap<>();
 
-  private BoardAudit(Tables tables, String zone) {
+  private BoardAudit(Tables tables, String zone, long nowMillis) {
     this.tables = tables;
+    this.nowMillis = nowMillis;
     this.zone = Name.of(zone);
   }
 
   /** Returns the unfinished tasks by id, for reading only. The board must have no other zone. */
   static Map<String, Task> check(TestBoard board) {
-    BoardAudit audit = new BoardAudit(board.board.tables(), board.zone);
+    BoardAudit audit = new BoardAudit(board.board.tables(), board.zone, board.nowMillis);
     audit.checkAll();
     expect(audit.tasks.size() == board.board.taskCount(), "a task is in no queue", board.zone);
     return audit.tasks;
@@ -247,6 +249,12 @@ final class BoardAudit {
           task.key);
     }
     alarms.removeIf(it -> !Keys.isOfTask(it.target()) && tables.jobs().hasCascadeIn(zone.text()));
+    // A last alarm is due at once, and its task has finished.
+    alarms.removeIf(
+        it ->
+            Keys.isOfTask(it.target())
+                && it.rank().value() <= tables.ledger().keepingClockAt(nowMillis) + 1
+                && tables.finished().lookUp(it.target(), 0, nowMillis) != null);
     expect(alarms.isEmpty(), "alarms are of no task", alarms);
   }
 

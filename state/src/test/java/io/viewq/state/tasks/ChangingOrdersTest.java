@@ -5,7 +5,6 @@ import static io.viewq.state.tasks.TestBoard.task;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.viewq.protocol.Limits;
-import io.viewq.protocol.testing.KnownIssue;
 import io.viewq.protocol.wire.Cancel;
 import io.viewq.protocol.wire.EnqueuedTask;
 import io.viewq.protocol.wire.Failure;
@@ -58,8 +57,7 @@ class ChangingOrdersTest {
   }
 
   @Test
-  @KnownIssue("a step that is cancelled while blocked never hears when those before it fall due")
-  void aResendRepeatsACompletedStepBehindOneThatWasCancelledWhileBlocked() {
+  void aResendRepeatsNoCompletedStepBehindOneThatWasCancelledWhileBlocked() {
     NewTask.Builder[] order = {
       task("pick"),
       task("pack").addAfter("pick"),
@@ -77,10 +75,28 @@ class ChangingOrdersTest {
     }
 
     assertThat(board.state("ship")).isEqualTo(TaskState.READY);
-    assertThat(board.enqueue("work", order))
-        .filteredOn(EnqueuedTask::getCreated)
-        .extracting(EnqueuedTask::getId)
-        .containsExactly("pick");
+    assertThat(board.enqueue("work", order)).hasSize(4).noneMatch(EnqueuedTask::getCreated);
+  }
+
+  @Test
+  void aStepThatFinishesBehindACancelledOneKeepsEvenThoseThatAreNotYetDue() {
+    board.enqueue(
+        "work",
+        task("pick"),
+        task("pack").addAfter("pick"),
+        task("label").addAfter("pack"),
+        continuing("ship").addAfter("label"));
+    board.apply(completion(board.take("work")));
+    board.pass(KEEP_MILLIS / 4);
+    board.cancel("label");
+    board.pass(1);
+    board.apply(completion(board.take("work")));
+
+    for (int i = 0; i < 30; i++) {
+      board.pass(KEEP_MILLIS / 10);
+    }
+
+    assertThat(board.state("pick")).isEqualTo(TaskState.COMPLETED);
   }
 
   @Test

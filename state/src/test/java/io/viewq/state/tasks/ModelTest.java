@@ -390,10 +390,13 @@ class ModelTest {
         beginEntry();
       }
     }
-    reference.pass(10_000);
-    reference.runTimers();
-    calm.pass(10_000);
-    harried.pass(10_000);
+    // A last alarm is due within a second, and keeps steps from the time of its answer.
+    for (long millis : new long[] {1_001, 10_000}) {
+      reference.pass(millis);
+      reference.runTimers();
+      calm.pass(millis);
+      harried.pass(millis);
+    }
     assertThat(harried.board.nextTimerMillis()).isEqualTo(Long.MAX_VALUE);
   }
 

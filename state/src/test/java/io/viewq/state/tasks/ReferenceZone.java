@@ -183,10 +183,7 @@ final class ReferenceZone {
     List<Item> left = new ArrayList<>(all().filter(item -> !item.isFinished()).toList());
     while (!left.isEmpty()) {
       for (Item step : left.removeLast().steps) {
-        if (step.isFinished()
-            && step.equals(items.get(step.info.getId()))
-            && found.add(step)
-            && step.is(COMPLETED)) {
+        if (step.isFinished() && step.equals(items.get(step.info.getId())) && found.add(step)) {
           left.add(step);
         }
       }
