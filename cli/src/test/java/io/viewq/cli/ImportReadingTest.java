@@ -822,6 +822,8 @@ class ImportReadingTest extends CommandTest {
     assertRefused(check(first.replace("a7", "TBD"), "--format=jsonl"), "all such rows would share");
     assertRefused(check(first.replace("a7", "p1"), "--format=jsonl"), "has 'p1' twice");
     assertRefused(check("id,locks\no1,p1;a7\n"), "may be one name or several");
+    assertRefused(check("id,locks\no1,p1 a7\n"), "may be one name or several");
+    assertRefused(check("id,lock\no1,\"[\"\"p1\"\"]\"\n"), "takes one name");
     assertRefused(check("id,lock,locks\no1,p1,a7\n"), "either `lock` or `locks`");
     assertRefused(check("id,aisle,lock\no1,a7,p1\n", "--map=aisle=lock"), "COLUMN=locks");
   }

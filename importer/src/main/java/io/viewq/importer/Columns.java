@@ -124,7 +124,10 @@ final class Columns {
     checkWidth(cells);
     NewTask.Builder task = NewTask.newBuilder().setPayload(ByteString.copyFromUtf8(payload(cells)));
     Optional.ofNullable(cell(Field.ID, cells)).ifPresent(task::setId);
-    Optional.ofNullable(cell(Field.LOCK, cells)).ifPresent(task::setLock);
+    String lock = cell(Field.LOCK, cells);
+    if (lock != null) {
+      task.setLock(oneLockIn(lock));
+    }
     Optional.ofNullable(cell(Field.REPLY_TO, cells)).ifPresent(task::setReplyTo);
     Optional.ofNullable(cell(Field.TAG, cells)).ifPresent(task::setTag);
     String after = cell(Field.AFTER, cells);
@@ -154,11 +157,21 @@ final class Columns {
     throw invalid("`on_cancelled` is '%.60s'. Write cancel or continue.".formatted(word));
   }
 
+  private static String oneLockIn(String cell) throws InvalidRequestException {
+    if (JSON_ARRAY.matcher(cell).matches()) {
+      throw invalid(
+          "`lock` is the list %s, but takes one name. Give --map 'COLUMN=locks'.".formatted(cell));
+    }
+    return cell;
+  }
+
   /** A list that was taken for one name would lock nothing that other tasks need. */
-  private static List<String> locksIn(String cell) throws InvalidRequestException {
+  private List<String> locksIn(String cell) throws InvalidRequestException {
+    // Where each lock has a column of its own, a space is part of a name, as in "Aisle 3".
+    boolean mayBeSpacedList = lockColumns.size() == 1 && cell.strip().contains(" ");
     if (JSON_ARRAY.matcher(cell).matches()) {
       return TaskLine.readLocks(cell);
-    } else if (OTHER_DELIMITER.matcher(cell).find() || cell.startsWith("[")) {
+    } else if (OTHER_DELIMITER.matcher(cell).find() || cell.startsWith("[") || mayBeSpacedList) {
       throw invalid(
           "`locks` is '%s', which may be one name or several. Write it as a JSON array, such as [\"a\", \"b\"]."
               .formatted(cell));

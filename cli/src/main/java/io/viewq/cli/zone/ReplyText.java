@@ -236,10 +236,12 @@ final class ReplyText {
   private void tasks(TaskPage page) {
     Table table =
         new Table("TASK", "QUEUE", "STATE", "PRIORITY", "ATTEMPT", "HOLDER", "LOCK", "PAYLOAD");
+    boolean hasSeveralQueues =
+        page.getTasksList().stream().map(TaskInfo::getQueue).distinct().count() > 1;
     for (TaskInfo task : page.getTasksList()) {
       table.row(
           task.getId(),
-          task.getQueue(),
+          hasSeveralQueues ? task.getQueue() : "",
           task.getState(),
           task.getPriority(),
           task.getAttempt(),
@@ -247,7 +249,7 @@ final class ReplyText {
           String.join(", ", LockFields.of(task)),
           shortened(task.getPayload().toStringUtf8()));
     }
-    table.print(out);
+    table.withoutEmpty("QUEUE").print(out);
     if (page.hasNext()) {
       line("For more, add --after=" + page.getNext());
     }
