@@ -127,7 +127,7 @@ A third model that had written none of them read the changes to existing tests, 
 | `PromotionRun` | A node with a seat beside the lost site crashes, and does not lose power. The directory is not lost while a site's group has a seat on its machines | With both undone, and with a check that no token is given twice, 35 of 400 seeds from 5000100000 waited in vain for a new era, and none gave a wrong answer. In the one that was read the directory had no majority, which is now a known issue |
 | `TwoErasChecker` | It lets a resume count for good, and judges a group that no resume has named by the latest era of any | Not shown. It takes the product's word on which groups are fenced, and judges no leases or locks. `SingleOwnerChecker` is off until the fence is confirmed, since both sides may serve |
 
-Three of 1,500 promotion seeds [still fail](../decisions/promotion-and-its-fence.md#not-closed), and no test holds them.
+Three of 1,500 promotion seeds failed. Their causes [have since been fixed](../decisions/promotion-and-its-fence.md), each with a test.
 
 ### Easier, with cause
 
@@ -148,3 +148,10 @@ Three of 1,500 promotion seeds [still fail](../decisions/promotion-and-its-fence
 | `RemoveSiteTest`, `SiteRestoreTest`, `UnrecordedForkScenariosTest`, `BoardAudit`, `CostTest`, `ClusterUpgradeTest`, `test_openapi.py`, `test_docs.py` | Stricter |
 | `ComparedReply` and `SampleClient`, which leave out only new fields; `ReadIntervalTest`; `DurableSnapshots`; the readers of encoded events; the four ported planted bugs | As strict |
 | The random commands of the simulator and of fault runs | As strict, but at level 3 the same seed now tells another story |
+
+### Read last
+
+| check | verdict |
+|---|---|
+| `ModelTest` runs timers once more before its last jump, and `BoardAudit` allows a finished task an alarm that is due at once | Easier, with cause: a step's last alarm keeps the steps behind it from the time of its answer. No timer may be left in the end, as before |
+| An outside check of the API demands 400 for an enqueue with ids and no `Idempotency-Key` | It now fails, since that request is the new enqueue without a session. A copy passes that demands the 400 of a task without an id, and of a claim |
