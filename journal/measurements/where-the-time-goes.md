@@ -91,3 +91,22 @@ The servers compute: at saturation five threads of each wait for a core, while t
 
 Applying so takes 18 µs of an operation on each node, where a small backlog on one machine takes 5. The new engine shortened the path of a task that is hot. With a deep backlog, three queues a zone and 40,000 sessions, little is hot.
 A profile of the old build at the peak, in part beside a low disk, gave 13% of a node to looking ids and locks up ahead, and 7% to the collector. Neither has been rebuilt. So the next work should be timed on this shape, not on a small backlog.
+
+## At `9769e088`, on one machine
+
+These are the medians of [three runs](the-new-engine.md#three-runs-each-at-9769e088), with the nodes and the load on 32 cores. Five machines were not run again. The limits are estimates.
+
+| | measured | the limit | how it is counted |
+|---|---|---|---|
+| Saturation, with a small backlog | 453,000 a second, at 47 µs | 540,000 at that cost | The driver adds 9 µs, and 30 cores can be kept busy. They took 25 |
+| One zone | 234,000 a second, on 9.6 cores | About 330,000 | A replica applies a group on one thread, and the rules take [3 µs](../decisions/deep-backlog-reads.md#why-the-rules-were-not-rewritten) |
+| The peak, with a million tasks | 308 µs an operation; a claim takes 4.9 ms | 75 µs, so it takes 4 times the limit | As above, with a connection for each device |
+
+The first row cannot be set against the 400,000 above, which is for 40,000 devices and a deep backlog. With 5 million tasks that load reached [146,000 a second at 151 µs](../decisions/deep-backlog-reads.md#on-five-nodes), twice the least cost, in one run of an earlier build.
+
+What stands in the way now:
+
+- **With a small backlog, CPU.** [The disk costs a seventh](what-saturation-waits-for.md) of the rate. Applying is over half of the nodes' time, and four fifths of it is done on all five. In the other threads no method has 2% of a node.
+- **With a deep one, reads and the collector.** [A read of RocksDB costs 70 µs](../decisions/deep-backlog-reads.md#what-stands-in-the-way), and the collector takes an eighth of a node. Rewriting the rules would save only about 2 µs of a follower's 14.
+- **At the peak, nothing is warm.** A group's turn has one or two messages, and a connection one request. Each cheaper way to order [adds a millisecond to save 30 to 40 µs](../decisions/beat.md).
+- **On many machines, the slowest host.** [Among 500](a-thousand-machines.md) a claim took 15 ms against a limit of 8, while the middle server idled for 1.7 of its four cores. Ten starved load machines made the tail. The wait that may be viewq's own comes with each new map, and its cause is not known.
