@@ -34,7 +34,7 @@ Dividing its times by five stands for saturation, since the checkpoints then com
 | **A filter of each group's stored keys** (`KeyFilter`), with the next row. They were not timed apart | 14.1 to 13.9 µs. On real nodes, checking new ids fell from 4.3% of the CPU to 1.1% | 21.1 to 20.6 µs. The time in reads of absent keys fell from 1.3 to 0.4, with the blocks' change too |
 | Small segments of a hash index keep their pages and filters as they are written | | Not known apart: the later count of reads left out the filters |
 | **Blocks of events and finished tasks go to the store as they fill** | None | 20.6 to 19.0 µs. Rows that are put or deleted singly fell from about 375 to 190 in 1,000 operations |
-| Whole filters in the tables with blobs, and none in their last level | The apply thread from 9.6 to 9.4 µs, within the noise | |
+| Whole filters in the tables with blobs, and none in their last level. Taken out again | The apply thread from 9.6 to 9.4 µs, within the noise | |
 | A session's table has marks, so a search visits no neighbour. More small segments stay cached, and a run's growth counts as room that a write-back frees | | None: 17.2 and 17.5. One hot zone went from 2.48 to 2.37 |
 | Pages of hashes have their own small cache | Not timed. They would fill the filters' 512 MiB at 400 look-ups a second within minutes | |
 | A read counts as slow by its wait, without its computing | Not timed. A saturated node took warm reads for slow, and spent 2 to 4% on fetching ahead | |

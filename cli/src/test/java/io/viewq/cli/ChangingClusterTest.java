@@ -13,8 +13,11 @@ import io.viewq.client.ViewqClient;
 import io.viewq.client.Zone;
 import io.viewq.cluster.topology.Placement;
 import io.viewq.protocol.wire.Claim;
+import io.viewq.protocol.wire.ErrorCode;
+import io.viewq.protocol.wire.ListTasks;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
+import io.viewq.protocol.wire.TaskState;
 import io.viewq.protocol.wire.Write;
 import io.viewq.service.Caller;
 import io.viewq.state.validation.ValidRequest;
@@ -135,6 +138,21 @@ class ChangingClusterTest extends SecureNodesScenario {
     try (LocalCluster local = LocalCluster.lasting(site(), LocalCluster.Shape.DEFAULT, 0)) {
       assertThat(local.nodes()).extracting(LocalNode::name).containsExactly("n1", "n2", "n4");
     }
+  }
+
+  @Test
+  void anAddedNodeWithoutAMapDoesNotCallAFieldOfLevel3Invalid() throws Exception {
+    found(3, "--groups=1");
+    succeed(cluster("add", address(4)));
+    for (int node = 1; node <= 3; node++) {
+      nodes.remove(node).close();
+    }
+    start(4);
+    ListTasks wave = ListTasks.newBuilder().setTag("noon").setState(TaskState.READY).build();
+
+    Reply reply = submitAt(4, Request.newBuilder().setZone("bay").setListTasks(wave).build()).get();
+
+    assertThat(reply.getFailure().getCode()).isEqualTo(ErrorCode.NO_QUORUM);
   }
 
   private CompletableFuture<Reply> submitAt(int node, Request request) throws Exception {

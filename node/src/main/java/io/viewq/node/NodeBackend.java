@@ -9,6 +9,7 @@ import io.viewq.api.backend.FrozenCopy;
 import io.viewq.api.backend.NodeVersion;
 import io.viewq.api.backend.RecoveryOrder;
 import io.viewq.api.backend.RecoveryResult;
+import io.viewq.api.backend.RoutingRefusals;
 import io.viewq.api.feed.ClusterFeed;
 import io.viewq.api.feed.FormerOwnerCheck;
 import io.viewq.api.feed.WaitingRead;
@@ -136,7 +137,8 @@ final class NodeBackend implements Backend {
         || LogVersion.at(node.directory().map().level()).isAtLeast(LogVersion.V8)) {
       rerouter.submit(request, caller);
     } else {
-      caller.reply(
+      refuseForLevel(
+          caller,
           Replies.failure(
               ErrorCode.INVALID_REQUEST,
               "`%s` works only from level 3 on, which needs 'viewq cluster upgrade'."
@@ -144,11 +146,16 @@ final class NodeBackend implements Backend {
     }
   }
 
+  /** An added node knows no level until it has a map, so its refusal must not be final. */
+  private void refuseForLevel(Caller caller, Reply refusal) {
+    caller.reply(node.directory().map().groups().isEmpty() ? RoutingRefusals.NO_QUORUM : refusal);
+  }
+
   /** Takes a request that may concern many zones. */
   private void submitWide(ValidRequest valid, Caller caller) {
     Request request = valid.request();
     if (isAboutQuarantine(request) && node.directory().map().level() < EraGrant.LEVEL) {
-      caller.reply(NO_QUARANTINES);
+      refuseForLevel(caller, NO_QUARANTINES);
     } else if (request.hasResume() && !router.zones().hasGroup(request.getResume().getGroup())) {
       caller.reply(UNKNOWN_GROUP);
     } else if (request.hasSearch()) {

@@ -244,9 +244,6 @@ final class RocksTuning implements AutoCloseable {
             ? atCompressionLevelOne()
             : new ColumnFamilyOptions();
     return withBlobs(withFilters(base, blocks(4)), compression)
-        // Each look-up finds its key, so the last level needs no filters, and the others' are
-        // small.
-        .setOptimizeFiltersForHits(true)
         .setMinBlobSize(MIN_BLOB_BYTES)
         .setBlobFileStartingLevel(1)
         // Were they alike, RocksDB could move level 0's files down as they are, values and all.
@@ -257,13 +254,17 @@ final class RocksTuning implements AutoCloseable {
 
   /** For tables in which many look-ups miss. */
   private ColumnFamilyOptions filtered(BlockBasedTableConfig blocks) {
-    return withFilters(new ColumnFamilyOptions(), blocks.setPartitionFilters(true))
+    return withFilters(new ColumnFamilyOptions(), blocks)
         .setMemtableWholeKeyFiltering(true)
         .setMemtablePrefixBloomSizeRatio(MEMTABLE_BLOOM_RATIO);
   }
 
   private ColumnFamilyOptions withFilters(ColumnFamilyOptions base, BlockBasedTableConfig blocks) {
-    return family(base, blocks.setFilterPolicy(own(new BloomFilter(BLOOM_BITS_PER_KEY))))
+    return family(
+            base,
+            blocks
+                .setFilterPolicy(own(new BloomFilter(BLOOM_BITS_PER_KEY)))
+                .setPartitionFilters(true))
         .setLevel0SlowdownWritesTrigger(FILES_THAT_SLOW_WRITES)
         .setLevel0StopWritesTrigger(FILES_THAT_SLOW_WRITES + FILES_THAT_SLOW_WRITES / 2);
   }
