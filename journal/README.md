@@ -201,6 +201,7 @@ Start with [the flush](decisions/flush-and-primary-partition.md), [operation IDs
 - [Failovers, stampedes and overload, as measured before 0.2.0](measurements/measured-failover.md)
 - [Five hundred machines, with time to spare](measurements/a-thousand-machines.md)
 - [Five real machines, with a deep backlog](measurements/five-machines.md)
+- [Five real machines, with the new engine](measurements/five-machines-for-0.5.md)
 - [Large clusters, as measured before 0.2.0](measurements/measured-scale.md)
 - [Runs on many machines](measurements/real-machines.md)
 - [Seeds and fault runs before 0.2.0](measurements/measured-seeds-and-faults.md)

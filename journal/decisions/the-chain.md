@@ -150,3 +150,9 @@ scripts/machines report site results                      # with each machine's 
 ```
 
 The report has each site's longest wait in each window, and the machines' round trips, pauses and stolen CPU. It fails on a wrong answer, a missing report, or a takeover that no fault explains.
+
+## With standbys
+
+**The question.** Do a lost server, a cut uplink and a destroyed site stay local, when every site has a standby at another? The chain is the same: 42 sites, 150,000 devices and 180,000 operations a second.
+No wait may pass 500 ms, and no group may be taken over without a fault. The destroyed site must be readable within 120 s, with at most 2 s of its work missing.
+One machine holds four loaded sites at a fiftieth of that rate. This time no server has under three cores, and the load machines have about twice as many as before.
