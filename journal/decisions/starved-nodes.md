@@ -47,3 +47,30 @@ Takeovers of one group in five simulated minutes, with one seed. A spell is 10 s
 - **Counting a waking node's stutter.** A node that was frozen once stalls while it catches up. For its first 5 s, only a further suspicion counts.
 
 The first long stall still costs a takeover. Until it ends it looks like a failure, which must be noticed in 60 ms.
+
+## A node says that it is starved
+
+On [500 machines](../measurements/a-thousand-machines.md), views changed 48 times in 150 s with no fault. The logs give the rule each time: 36 for a lagging or lossy link, 6 for the average delay and 6 for silence.
+So the rules above, which are about stalls of the whole process, had done their part. A host stops one virtual core at a time. The node then goes on speaking, while its ordering thread, or the tunnel that carries its packets, falls behind.
+
+| around those verdicts | |
+|---|---|
+| Stolen from the blamed machine | Mostly 40 to 70% of its four cores, and at times from none within a second |
+| A sleeping thread's longest delay in a second | 5 to 80 ms. Over all servers p99 was 26 and the longest 144 |
+| A round trip to it, sampled twice a second | Mostly under 50 ms, with single ones of 100 to 200 |
+| From a real freeze to the new view | 161 to 432 ms |
+
+The bursts ended sooner than a takeover did, and a fifth of the possible successors were in such a spell themselves. So these takeovers did not pay.
+
+| option | verdict |
+|---|---|
+| Higher limits for all | A narrow link's lag grows by 0.6 ms each millisecond, so 300 ms would find it after half a second |
+| Learn from each peer's smaller lags | The first second of a spell has taught nothing, and a node at full load has such lags too |
+| The node's own late ticks | Many starved servers had only 3 to 10 ms, like a tenth of the others |
+| **The kernel's count of stolen time** | It names the cause, is there within 250 ms, and is zero on a real machine |
+
+`StolenTime` reads `/proc/stat` four times a second. If the host took a quarter of what the machine wanted, heartbeats say for 10 s that the node is starved, in a bit that 0.4.0 ignores.
+Peers then allow it a lag of 300 ms and not 60, three times the repairs, an average delay of 60 ms more and not 10, and a silence of 100 ms and not 30 (`Leeway`).
+
+**The cost:** a starved sequencer that really goes silent is replaced up to 70 ms later, and one that is only somewhat slower keeps its roles. A quota of a container is not stolen time, and is left to the rules above.
+The limits come from that one run's logs. One machine cannot make its host steal, so only `PathScenariosTest` shows the gain there: a burst that deposes a sequencer leaves a starved one in place.

@@ -84,8 +84,8 @@ In each, every answer was right, each of head office's tasks was stored once, an
 **The restart.** The groups served 5 s after the kill either way. With the site cut off, the first answers came 2 s later, which is the documented wait for the directory before tokens are taken.
 Most devices had caught up 4.5 s after that, against 3.5 s with the link up, but a few waited about 3 s longer still. The cause of that was not found.
 
-**Open: a lossy uplink moves a site's own sequencers.** Six seconds into the 30% loss, a node took itself for one with slow links, and two groups of its site changed sequencer. It got them back 26 s later, and no device waited over 37 ms.
-`OwnLinks` still weighs links to other sites with those at home, as `Paces` did, which is the likely cause. No fix was tried, and no test shows it yet.
+**A lossy uplink moved a site's own sequencers.** Six seconds into the 30% loss, a node took itself for one with slow links, and two groups of its site changed sequencer. It got them back 26 s later, and no device waited over 37 ms.
+Links to other sites were weighed with those at home, which has [since been mended](../bugs/lossy-uplink-moved-sequencers.md).
 
 **At full size, nothing was measured.** The three runs were once made side by side on 32 cores, with 4,500 devices each and a zone of 5 million tasks. That overloaded the machine, and waits reached seconds in calm windows too.
 The uplink's run and the move each had about a million right answers, the former with six stray takeovers. The restart's run failed its check, and the violations' texts were not kept.

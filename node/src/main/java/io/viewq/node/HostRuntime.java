@@ -2,6 +2,7 @@ package io.viewq.node;
 
 import io.viewq.cluster.config.Sizing;
 import io.viewq.loop.IoLoop;
+import io.viewq.loop.SystemClock;
 import io.viewq.loop.WatchdogThread;
 import io.viewq.loop.WorkerThreads;
 import io.viewq.node.host.HostThreads;
@@ -26,7 +27,12 @@ final class HostRuntime implements AutoCloseable {
   }
 
   HostThreads threads() {
-    return new HostThreads(ordering, detector, appliers, deadlines);
+    return new HostThreads(
+        ordering,
+        detector,
+        appliers,
+        deadlines,
+        new StolenTime(StolenTime.KERNEL_REPORT, new SystemClock()::monotonicMillis)::isHigh);
   }
 
   MeshPeers peers() {

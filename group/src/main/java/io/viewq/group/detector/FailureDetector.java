@@ -338,7 +338,8 @@ public final class FailureDetector {
       lastArrivedMillis = clock.monotonicMillis();
       heardAt = awake.now();
       measured.heard(paces.now());
-      measured.setReport(heartbeat.links());
+      measured.setReport(
+          heartbeat.links(), heartbeat.health().starved() ? Leeway.STARVED : Leeway.USUAL);
       // It has been on its way for no longer than the round trip.
       long roundTripMillis = lastArrivedMillis - heartbeat.echoMillis();
       long wayMillis = Math.clamp(roundTripMillis, 0, LONGEST_WAY_MILLIS);

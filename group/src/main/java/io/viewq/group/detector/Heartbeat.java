@@ -36,7 +36,8 @@ public record Heartbeat(
             | (health.logCrowded() ? 8 : 0)
             | health.diskShortage() << 4
             | (health.behind() ? 256 : 0)
-            | (findsYouSlow ? 512 : 0);
+            | (findsYouSlow ? 512 : 0)
+            | (health.starved() ? 1024 : 0);
     ByteBuffer bytes = own.writeTo(ByteBuffer.allocate(FIXED_BYTES + waits.bytes()));
     bytes.putLong(sentMillis).putLong(echoMillis).putShort((short) flags);
     return waits.writeTo(links.writeTo(yours.writeTo(bytes))).array();
@@ -54,7 +55,8 @@ public record Heartbeat(
             (flags & 4) != 0,
             (flags & 8) != 0,
             flags >> 4 & 15,
-            (flags & 256) != 0);
+            (flags & 256) != 0,
+            (flags & 1024) != 0);
     return new Heartbeat(
         own,
         sentMillis,

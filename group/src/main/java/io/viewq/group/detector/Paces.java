@@ -17,17 +17,13 @@ final class Paces {
   /** A longer gap between ticks is a pause of this node's own. */
   private static final long LONGEST_STEP_MILLIS = FailureDetector.TICK_MILLIS + 2;
 
-  /** The silence after which a peer is late, on a network and machines that have been steady. */
-  private static final long LEAST_LIMIT_MILLIS = 30;
+  private static final long LEAST_LIMIT_MILLIS = Leeway.USUAL.silenceMillis();
 
   /** A longer pause of this node's own was a failure, and shows nothing of the peers' machines. */
   private static final long LONGEST_HICCUP_MILLIS = 200;
 
   /** So many other peers must have spoken during a silence, if there are that many. */
   private static final int WITNESSES = 2;
-
-  /** A delay is excessive if it is this much more than twice that of every other peer. */
-  private static final long EXCESS_MILLIS = 10;
 
   private final Clock clock;
   private final RecentMaximum ownPauses = new RecentMaximum(0);
@@ -116,7 +112,7 @@ final class Paces {
     }
     for (PeerHealth peer : trusted) {
       if (peer.isSettled(listenedMillis)
-          && peer.silenceMillis() > limitMillis
+          && peer.silenceMillis() > Math.max(limitMillis, peer.leeway().silenceMillis())
           && hasWitnesses(peer, trusted)) {
         peer.markLate();
       }
@@ -187,7 +183,7 @@ final class Paces {
         continue;
       }
       compared++;
-      if (delayMillis > 2 * other.delayMillis() + EXCESS_MILLIS) {
+      if (delayMillis > 2 * other.delayMillis() + peer.leeway().delayMillis()) {
         quicker++;
       } else if (!other.equals(peer) && !(isFarFromAll(peer) && isFarFromAll(other))) {
         return false;
@@ -197,6 +193,6 @@ final class Paces {
   }
 
   private boolean isFarFromAll(PeerHealth peer) {
-    return peer.report().nearestMillis() > 2 * nearestMillis + EXCESS_MILLIS;
+    return peer.report().nearestMillis() > 2 * nearestMillis + Leeway.USUAL.delayMillis();
   }
 }

@@ -10,10 +10,7 @@ import org.jspecify.annotations.Nullable;
  * nobody. See journal/decisions/judging-paths.md.
  */
 final class PathJudge {
-  private static final long LEAST_LAG_MILLIS = 60;
-  private static final double LEAST_LOSSY_TICKS = 5;
-
-  private final StallHabit lagHabit = new StallHabit(LEAST_LAG_MILLIS);
+  private final StallHabit lagHabit = new StallHabit(Leeway.USUAL.lagMillis());
 
   /**
    * After a verdict, no other peer is found slow here for this long. The time grows if the trouble
@@ -58,9 +55,9 @@ final class PathJudge {
     }
     boolean lags =
         peer.path().unexcusedLagMillis()
-            > Math.max(limitMillis, LEAST_LAG_MILLIS + 2 * othersLagMillis);
+            > Math.max(limitMillis, peer.leeway().lagMillis() + 2 * othersLagMillis);
     boolean isLossy =
-        peer.path().lossyTicks() > LEAST_LOSSY_TICKS + 3 * othersLossyTicks
+        peer.path().lossyTicks() > peer.leeway().lossyTicks() + 3 * othersLossyTicks
             && peer.path().hasLatelyLagged(now);
     return hasWitness && (lags || isLossy);
   }

@@ -39,6 +39,7 @@ final class PeerHealth {
   private final DataPath path = new DataPath();
   private final RecentMaximum lags = new RecentMaximum(0);
   private LinkReport report = LinkReport.NONE;
+  private Leeway leeway = Leeway.USUAL;
 
   private double roundTripMillis;
   private double deviationMillis;
@@ -197,8 +198,13 @@ final class PeerHealth {
   }
 
   /** Takes what the peer's newest heartbeat says. */
-  void setReport(LinkReport newer) {
+  void setReport(LinkReport newer, Leeway due) {
     report = newer;
+    leeway = due;
+  }
+
+  Leeway leeway() {
+    return leeway;
   }
 
   LinkReport report() {

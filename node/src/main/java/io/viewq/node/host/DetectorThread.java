@@ -103,7 +103,8 @@ final class DetectorThread {
             node.storage().isDiskLow(),
             node.log().isCrowded(),
             node.storage().space().shortage(),
-            bulkPace.isBehind(node.clock().monotonicMillis())));
+            bulkPace.isBehind(node.clock().monotonicMillis()),
+            node.threads().starvation().getAsBoolean()));
     bulkPace.setNeighbourBehind(ordering.suspicions().isAnyBehind(inOwnSite));
     bulkPace.setOtherSiteBehind(ordering.suspicions().isAnyBehind(inOtherSite));
   }

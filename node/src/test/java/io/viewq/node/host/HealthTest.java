@@ -52,7 +52,8 @@ class HealthTest {
       suspicions.acquit(peer);
       assertThat(suspicions.isAnyBehind(_ -> true)).isFalse();
 
-      suspicions.setHealth(peer, new Health(false, false, false, 0, /* behind= */ true));
+      suspicions.setHealth(
+          peer, new Health(false, false, false, 0, /* behind= */ true, /* starved= */ false));
       assertThat(suspicions.isAnyBehind(_ -> true)).isTrue();
 
       suspicions.accuse(peer, "went silent");
@@ -129,7 +130,7 @@ class HealthTest {
             5,
             true,
             true,
-            new Health(false, true, false, 15, true),
+            new Health(false, true, false, 15, true, true),
             new Milestone(6, 7, 8),
             new LinkReport((short) 13),
             new Waits(9, Map.of(3, 10, 700, Waits.UNBOUNDED_MILLIS)));

@@ -77,6 +77,7 @@ public final class Node {
   private Runnable onDiskCrash = this::crash;
   private long runningSinceMillis;
   private boolean paused;
+  private boolean isStarved;
   private boolean stalled;
   private boolean applyBlocked;
   private boolean full;
@@ -358,6 +359,15 @@ public final class Node {
   public void strikeDuringDiskWork(int changes, Runnable strike) {
     onDiskCrash = strike;
     disk.crashAfter(changes);
+  }
+
+  boolean isStarved() {
+    return isStarved;
+  }
+
+  /** Sets what its kernel says of stolen processor time. That alone delays nothing. */
+  public void setStarved(boolean starved) {
+    isStarved = starved;
   }
 
   boolean isPaused() {

@@ -86,7 +86,11 @@ final class SimulatedProcess {
             config,
             drawTuning(),
             new HostThreads(
-                ordering, detecting, appliers, new SimulatedWatchdog(this, newCpuLane())),
+                ordering,
+                detecting,
+                appliers,
+                new SimulatedWatchdog(this, newCpuLane()),
+                node::isStarved),
             named == null ? peers : named,
             new StandbyMeans(
                 standbyLinks, standbyLinks.lane, node.disk, newDiskLane(), SPOOL_FILE_BYTES),

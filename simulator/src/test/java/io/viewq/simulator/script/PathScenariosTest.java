@@ -130,6 +130,51 @@ final class PathScenariosTest extends DeviceStory {
   }
 
   @Test
+  void aBurstOfDelayCostsASequencerItsRoleOnlyIfItIsNotStarved() {
+    story.node(A).setStarved(true);
+    work(ofMillis(100));
+    holdUpLinksOf(A);
+    work(ofSeconds(12));
+    story.node(A).setPaused(true);
+    story.runFor(ofMillis(80));
+    story.node(A).setPaused(false);
+    work(ofSeconds(12));
+    assertThat(causes()).isEmpty();
+
+    story.node(A).setStarved(false);
+    work(ofMillis(100));
+    holdUpLinksOf(A);
+    assertThat(causes()).containsExactly(Cause.FAILOVER);
+  }
+
+  @Test
+  void aStarvedSequencerWhoseLinkStaysNarrowIsLeftAllTheSame() {
+    story.node(A).setStarved(true);
+    story.limitBandwidth(A, NARROW_BYTES_PER_SECOND);
+    work(ofMillis(700));
+
+    assertThat(story.sequencer()).contains(B);
+  }
+
+  @Test
+  void soIsOneThatGoesSilent() {
+    story.node(A).setStarved(true);
+    work(ofMillis(100));
+    story.node(A).setPaused(true);
+    story.runFor(ofMillis(130));
+
+    assertThat(story.sequencer()).contains(B);
+  }
+
+  /** Its packets fall about 150 ms behind, as when the host stops the core that carries them. */
+  private void holdUpLinksOf(NodeId node) {
+    story.limitBandwidth(node, NARROW_BYTES_PER_SECOND);
+    work(ofMillis(125));
+    story.limitBandwidth(0);
+    work(ofMillis(500));
+  }
+
+  @Test
   void nodesThatAllStallByTurnsAreSoonLeftAlone() {
     Random dice = new Random(1);
     stallByTurns(dice, ofSeconds(20));

@@ -1,0 +1,20 @@
+package io.viewq.group.detector;
+
+/**
+ * How far a peer must at least fall behind the others to lose its roles.
+ *
+ * @param silenceMillis after which it is late, on a network and machines that have been steady
+ * @param delayMillis its average delay is excessive if it is this much more than twice theirs
+ * @param lagMillis the same for its data link's present lag
+ * @param lossyTicks see {@link DataPath#lossyTicks}
+ */
+record Leeway(long silenceMillis, long delayMillis, long lagMillis, double lossyTicks) {
+  static final Leeway USUAL = new Leeway(30, 10, 60, 5);
+
+  /**
+   * For a peer that says it is {@linkplain Health#starved starved}. Its delays come in bursts that
+   * end by themselves, sooner than a takeover among such machines does. See
+   * journal/decisions/starved-nodes.md.
+   */
+  static final Leeway STARVED = new Leeway(100, 60, 300, 15);
+}
