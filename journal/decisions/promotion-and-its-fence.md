@@ -68,6 +68,8 @@ Three seeds recovered the directory from before the promotion, and it acted befo
 
 A node counts as heard only once the map has all that it knows, so the marks that hold back new groups serve here too. Only the nodes of the standby's host are awaited, and during a switch those of both places. To await all would let any dead node hold these splits up. Reseating the child with its parent, as the promotion is taken back, had been tried for the second seed, and did not mend it.
 
+That rule still read the standby from the recovered map. A directory from before the standby, or before its host, cannot know whom to wait for, and a scripted history showed the 410 again. So a site's node now doubts a later era while any node is unheard, or while it keeps a map that the directory lacks. Doubting in every site's group at all times was rejected: after a site is added, a robot's session from the former group looks like a later era, and would get 503 for as long as the uplink is down. The splits keep the narrower rule, since they only wait.
+
 ## Measured
 
 Of the seeds 5000000000 to 5000001499, 1,497 passed, in 406 s on five threads. At over a CPU-second each, the goal of 50,000 was not reached. The three that failed are explained above. With their fixes, they and the first 80 seeds pass. The rest were not run again.
@@ -76,7 +78,6 @@ On nine secure nodes with 100,000 tasks, on a crowded machine, a site was cut of
 
 ## Not closed
 
-- A directory that is recovered from before the standby was added cannot know whom to wait for, so the old side can still answer 410. That follows from the code, and has no test.
 - A feed's reader that is behind the gap is not told that there was one. Only one that has passed its start gets 410.
 - With three sites, the directory has two replicas left after one is lost. If one of those then loses power, no promotion is granted until the site returns or the directory is recovered.
 - A directory that has forgotten a promotion takes it back only if it knows all its nodes and groups. Otherwise the later era still wins, but the fence is gone, and old data is set aside.

@@ -11,6 +11,7 @@ import io.viewq.admin.text.Json;
 import io.viewq.client.Session;
 import io.viewq.client.ViewqClient;
 import io.viewq.client.Zone;
+import io.viewq.cluster.config.NodeFile;
 import io.viewq.cluster.topology.Placement;
 import io.viewq.protocol.wire.Claim;
 import io.viewq.protocol.wire.ErrorCode;
@@ -21,6 +22,8 @@ import io.viewq.protocol.wire.TaskState;
 import io.viewq.protocol.wire.Write;
 import io.viewq.service.Caller;
 import io.viewq.state.validation.ValidRequest;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -153,6 +156,40 @@ class ChangingClusterTest extends SecureNodesScenario {
     Reply reply = submitAt(4, Request.newBuilder().setZone("bay").setListTasks(wave).build()).get();
 
     assertThat(reply.getFailure().getCode()).isEqualTo(ErrorCode.NO_QUORUM);
+  }
+
+  @Test
+  void aNodeCallsAFieldOfLevel3InvalidOnlyWhileItCanAskTheDirectory() throws Exception {
+    succeed(
+        run(
+            "init",
+            site().toString(),
+            "--secure",
+            "--groups=1",
+            "--nodes=" + String.join(",", address(1), address(2), address(3))));
+    for (int node = 1; node <= 3; node++) {
+      Path file = home(node).resolve(NodeFile.NAME);
+      Files.writeString(
+          file, Files.readString(file).replaceFirst("(?m)^first_level.*", "first_level = 2"));
+    }
+    start(1, 2, 3);
+    await(() -> nodes.values().stream().allMatch(node -> node.backend().isReady()));
+    ListTasks wave = ListTasks.newBuilder().setTag("noon").setState(TaskState.READY).build();
+    Request request = Request.newBuilder().setZone("bay").setListTasks(wave).build();
+    await(() -> refusalAt(1, request) == ErrorCode.INVALID_REQUEST);
+
+    nodes.remove(2).close();
+    nodes.remove(3).close();
+
+    assertThat(refusalAt(1, request)).isEqualTo(ErrorCode.NO_QUORUM);
+  }
+
+  private ErrorCode refusalAt(int node, Request request) {
+    try {
+      return submitAt(node, request).get().getFailure().getCode();
+    } catch (Exception e) {
+      throw new AssertionError(e);
+    }
   }
 
   private CompletableFuture<Reply> submitAt(int node, Request request) throws Exception {

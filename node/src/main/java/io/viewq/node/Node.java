@@ -104,7 +104,7 @@ public final class Node implements AutoCloseable {
       NodeConfig config, NodePlaces places, Sizing sizing, Consumer<Throwable> failed)
       throws IOException {
     Path data = places.data();
-    places.bringStateUpToDate(config.cluster().name());
+    places.bringStateUpToDate(new Owner(config.cluster().name(), config.self()));
     Removal.requireNone(config.self(), data);
     OldData old = new OldData(config, places, failed);
     old.checkLevel();

@@ -9,7 +9,6 @@ import io.viewq.api.backend.FrozenCopy;
 import io.viewq.api.backend.NodeVersion;
 import io.viewq.api.backend.RecoveryOrder;
 import io.viewq.api.backend.RecoveryResult;
-import io.viewq.api.backend.RoutingRefusals;
 import io.viewq.api.feed.ClusterFeed;
 import io.viewq.api.feed.FormerOwnerCheck;
 import io.viewq.api.feed.WaitingRead;
@@ -66,10 +65,6 @@ import org.jspecify.annotations.Nullable;
 /** What the client ports call. */
 final class NodeBackend implements Backend {
 
-  private static final Reply NO_QUARANTINES =
-      Replies.failure(
-          ErrorCode.INVALID_REQUEST,
-          "Groups are quarantined only from level 3 on, which needs 'viewq cluster upgrade'.");
   private static final Reply UNKNOWN_GROUP =
       Replies.failure(
           ErrorCode.INVALID_REQUEST,
@@ -82,6 +77,7 @@ final class NodeBackend implements Backend {
   private final SharedBudget searches;
   private final GatherLimit gatherings;
   private final NodeMap nodeMap;
+  private final LevelGate levels;
   private final Scheduler relayLoop;
   private final ClusterFeed feed;
   private final @Nullable TokenVerifier tokens;
@@ -107,6 +103,12 @@ final class NodeBackend implements Backend {
     this.searches = new SharedBudget(node.tuning().memory().searchBytes());
     this.gatherings = new GatherLimit(node.tuning().memory());
     this.nodeMap = new NewestNodeMap(config.cluster().name(), directory, router::zones);
+    this.levels =
+        new LevelGate(
+            () -> directory.map().level(),
+            nodeMap::refresh,
+            node.clock()::monotonicMillis,
+            task -> relayLoop.repeatWhile(LevelGate.POLL_MILLIS, task));
     this.relayLoop = relayLoop;
     this.feed =
         new ClusterFeed(
@@ -133,30 +135,29 @@ final class NodeBackend implements Backend {
   }
 
   private void submitToZone(ValidRequest request, Caller caller) {
-    if (request.level3Field().isEmpty()
-        || LogVersion.at(node.directory().map().level()).isAtLeast(LogVersion.V8)) {
+    if (request.level3Field().isEmpty()) {
       rerouter.submit(request, caller);
     } else {
-      refuseForLevel(
+      levels.pass(
+          LogVersion.V8.level,
+          request.level3Field(),
           caller,
-          Replies.failure(
-              ErrorCode.INVALID_REQUEST,
-              "`%s` works only from level 3 on, which needs 'viewq cluster upgrade'."
-                  .formatted(request.level3Field())));
+          () -> rerouter.submit(request, caller));
     }
-  }
-
-  /** An added node knows no level until it has a map, so its refusal must not be final. */
-  private void refuseForLevel(Caller caller, Reply refusal) {
-    caller.reply(node.directory().map().groups().isEmpty() ? RoutingRefusals.NO_QUORUM : refusal);
   }
 
   /** Takes a request that may concern many zones. */
   private void submitWide(ValidRequest valid, Caller caller) {
+    if (isAboutQuarantine(valid.request())) {
+      levels.pass(EraGrant.LEVEL, "quarantines", caller, () -> routeWide(valid, caller));
+    } else {
+      routeWide(valid, caller);
+    }
+  }
+
+  private void routeWide(ValidRequest valid, Caller caller) {
     Request request = valid.request();
-    if (isAboutQuarantine(request) && node.directory().map().level() < EraGrant.LEVEL) {
-      refuseForLevel(caller, NO_QUARANTINES);
-    } else if (request.hasResume() && !router.zones().hasGroup(request.getResume().getGroup())) {
+    if (request.hasResume() && !router.zones().hasGroup(request.getResume().getGroup())) {
       caller.reply(UNKNOWN_GROUP);
     } else if (request.hasSearch()) {
       gatherings.admit(

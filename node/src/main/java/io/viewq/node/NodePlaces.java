@@ -1,11 +1,14 @@
 package io.viewq.node;
 
 import io.viewq.cluster.config.ConfigException;
+import io.viewq.cluster.config.NodeFile;
 import io.viewq.cluster.topology.Topology;
 import io.viewq.node.directory.FoundingRecord;
 import io.viewq.node.directory.MapSeed;
 import io.viewq.storage.disk.DurableFiles;
 import io.viewq.storage.disk.RealDisk;
+import io.viewq.storage.identity.Owner;
+import io.viewq.storage.identity.OwnerFile;
 import io.viewq.storage.identity.SyncMark;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -45,14 +48,19 @@ public record NodePlaces(Path home, Path state, Path data) {
    * Makes the place for the records, and copies to it what the home knows better. That has the
    * records from before the node was given the place, and any map from its operator.
    *
-   * @throws ConfigException if a record cannot be read or written
+   * @throws ConfigException if the place is another node's, or a record cannot be read or written
    */
-  public void bringStateUpToDate(String cluster) {
+  public void bringStateUpToDate(Owner owner) {
     if (state.equals(home)) {
       return;
     }
     try {
       DurableFiles.createDirectories(state);
+      if (Files.isSameFile(state, home)) {
+        return;
+      }
+      claimState(owner);
+      String cluster = owner.clusterId();
       if (FoundingRecord.groupsIn(state, cluster).isEmpty()
           && !FoundingRecord.groupsIn(home, cluster).isEmpty()) {
         copy(FoundingRecord.NAME);
@@ -67,6 +75,21 @@ public record NodePlaces(Path home, Path state, Path data) {
       }
     } catch (IOException e) {
       throw new ConfigException("cannot keep records in --state %s (%s)".formatted(state, e), e);
+    }
+  }
+
+  /** Two nodes would overwrite each other's records, and neither would be protected by them. */
+  private void claimState(Owner owner) throws IOException {
+    if (Files.exists(state.resolve(NodeFile.NAME))) {
+      throw new ConfigException(
+          "--state %s has a %s, so it is another node's directory. Name another place"
+              .formatted(state, NodeFile.NAME));
+    }
+    Optional<String> other = OwnerFile.claim(state, owner);
+    if (other.isPresent()) {
+      throw new ConfigException(
+          "--state %s belongs to %s, not to %s. Name another place, or empty it if that node is gone for good"
+              .formatted(state, other.get(), owner));
     }
   }
 

@@ -3,7 +3,9 @@ package io.viewq.node;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.viewq.group.NodeId;
 import io.viewq.node.directory.FoundingRecord;
+import io.viewq.storage.identity.Owner;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -14,6 +16,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class NodePlacesTest {
+  private static final Owner FIRST = new Owner("c", new NodeId(1));
+
   @TempDir private Path root;
   private Path home;
   private Path state;
@@ -47,14 +51,40 @@ class NodePlacesTest {
     record(home, 1);
     Files.writeString(home.resolve("synced"), "earlier");
 
-    places().bringStateUpToDate("c");
+    places().bringStateUpToDate(FIRST);
     assertThat(state.resolve("synced")).hasContent("earlier");
     record(state, 2);
     Files.writeString(state.resolve("synced"), "later");
-    places().bringStateUpToDate("c");
+    places().bringStateUpToDate(FIRST);
 
     assertThat(FoundingRecord.groupsIn(state, "c")).containsExactlyInAnyOrder(1, 2);
     assertThat(state.resolve("synced")).hasContent("later");
+  }
+
+  @Test
+  void theRecordsOfAnotherNodeAreRefusedAndLeftAsTheyAre() throws IOException {
+    places().bringStateUpToDate(FIRST);
+    record(home, 1);
+
+    for (Owner other : List.of(new Owner("c", new NodeId(10)), new Owner("d", FIRST.node()))) {
+      assertThatThrownBy(() -> places().bringStateUpToDate(other))
+          .hasMessageContaining("belongs to %s, not to %s", FIRST, other);
+    }
+
+    assertThat(FoundingRecord.groupsIn(state, "c")).isEmpty();
+    places().bringStateUpToDate(FIRST);
+  }
+
+  @Test
+  void anotherNodesHomeIsRefusedButTheOwnMayHaveAnyName() throws IOException {
+    Files.createFile(home.resolve("node.toml"));
+    Files.createFile(Files.createDirectory(state).resolve("node.toml"));
+
+    assertThatThrownBy(() -> places().bringStateUpToDate(FIRST))
+        .hasMessageContaining("another node's directory");
+
+    state = Files.createSymbolicLink(root.resolve("link"), home);
+    places().bringStateUpToDate(FIRST);
   }
 
   private static void record(Path directory, int group) {

@@ -28,6 +28,7 @@ import io.viewq.node.NodePlaces;
 import io.viewq.node.backup.BackupSource;
 import io.viewq.node.backup.Restorer;
 import io.viewq.storage.Staging;
+import io.viewq.storage.identity.Owner;
 import io.viewq.storage.identity.RefusedException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -234,7 +235,7 @@ public final class RestoreCommand implements Callable<Integer> {
     if (Files.notExists(directory.resolve(ClusterDirectory.CLIENT_FILE))) {
       NodeConfig node = NodeFile.read(directory);
       NodePlaces places = NodePlaces.of(directory, state, data);
-      places.bringStateUpToDate(node.cluster().name());
+      places.bringStateUpToDate(new Owner(node.cluster().name(), node.self()));
       return List.of(new Target(node, places.state(), places.data()));
     }
     if (data.isPresent() || state.isPresent()) {

@@ -200,6 +200,11 @@ public final class Directory implements MapSource {
     return cache.standing() == MapStanding.FENCED;
   }
 
+  @Override
+  public boolean mayBeIncomplete() {
+    return cache.mayBeIncomplete();
+  }
+
   /** {@code isStalled} says whether this node has a replica of that group which does not serve. */
   public CompletableFuture<ForgottenPage> forgotten(IntPredicate isStalled) {
     return CompletableFuture.supplyAsync(

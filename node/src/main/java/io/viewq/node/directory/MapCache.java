@@ -14,6 +14,7 @@ import io.viewq.cluster.topology.Revocations;
 import io.viewq.cluster.topology.Site;
 import io.viewq.cluster.topology.Topology;
 import io.viewq.cluster.topology.TopologyJson;
+import io.viewq.cluster.topology.UnheardNodes;
 import io.viewq.group.NodeId;
 import io.viewq.state.levels.Program;
 import io.viewq.storage.WholeFile;
@@ -68,6 +69,7 @@ public final class MapCache implements Supplier<Topology> {
   private Register.Content packed;
 
   private volatile MapStanding standing = MapStanding.FOLLOWS;
+  private volatile boolean mayBeIncomplete;
   private Optional<Topology> reminder = Optional.empty();
   private boolean isDiscarded;
   private long savedVersion;
@@ -166,6 +168,11 @@ public final class MapCache implements Supplier<Topology> {
   /** For any thread. */
   MapStanding standing() {
     return standing;
+  }
+
+  /** See {@link MapSource#mayBeIncomplete}. For any thread. */
+  boolean mayBeIncomplete() {
+    return mayBeIncomplete;
   }
 
   /** Returns what the directory lacks, and may be shown without an operator's word. */
@@ -292,9 +299,15 @@ public final class MapCache implements Supplier<Topology> {
     standing = MapStanding.of(self, map, newest);
     if (standing == MapStanding.FOLLOWS) {
       remember(map);
-      map = newest;
     }
     forgotten.removeIf(older -> !hasNews(older));
+    mayBeIncomplete =
+        standing != MapStanding.FOLLOWS
+            || !forgotten.isEmpty()
+            || !UnheardNodes.in(newest).isEmpty();
+    if (standing == MapStanding.FOLLOWS) {
+      map = newest;
+    }
     reminder =
         forgottenMaps().stream()
             .map(this::partNeedingNoWord)

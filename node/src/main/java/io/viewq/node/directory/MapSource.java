@@ -28,6 +28,14 @@ public interface MapSource {
     return false;
   }
 
+  /**
+   * Whether a recovered directory may have yet to be reminded of something, by this node or by one
+   * that it has not heard. It is as new as any {@link #map} that was read before.
+   */
+  default boolean mayBeIncomplete() {
+    return false;
+  }
+
   /** Tries once to get a report into the map, unless that is under way. */
   void report(MapChange.Report report);
 

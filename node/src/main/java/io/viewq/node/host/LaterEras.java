@@ -2,7 +2,6 @@ package io.viewq.node.host;
 
 import io.viewq.cluster.topology.Standbys;
 import io.viewq.cluster.topology.Topology;
-import io.viewq.cluster.topology.UnheardNodes;
 import io.viewq.group.Checkpoint;
 import io.viewq.node.directory.MapSource;
 import io.viewq.state.NamedEra;
@@ -20,7 +19,7 @@ final class LaterEras {
   /** Clients choose the eras, so there may be any number. */
   private static final int MOST_REMEMBERED = 1_000;
 
-  private record Promotable(Topology map, BitSet groups) {}
+  private record Promotable(Topology map, BitSet ofSites, BitSet withStandbys) {}
 
   private final MapSource directory;
 
@@ -37,10 +36,12 @@ final class LaterEras {
   /**
    * Whether the request must wait for the directory's word. If that leaves the replica serving, the
    * era was another cluster's, or made up. A recovered directory's word counts only once it has
-   * heard the nodes that would remind it.
+   * been reminded, since it may have forgotten the promotion, the standby and even its host.
    */
   boolean doubts(HostedGroup group, ValidRequest request) {
-    if (!isPromotable(group.number())) {
+    Promotable known = promotable();
+    boolean mayBeForgotten = directory.mayBeIncomplete() && known.ofSites().get(group.number());
+    if (!mayBeForgotten && !known.withStandbys().get(group.number())) {
       return false;
     }
     Checkpoint own = group.delivered();
@@ -52,24 +53,27 @@ final class LaterEras {
     if (tickets.size() >= MOST_REMEMBERED) {
       tickets.clear();
     }
-    return !directory.isAnswered(tickets.computeIfAbsent(era, _ -> directory.ask()))
-        || UnheardNodes.mayKnowOfPromotion(directory.map(), group.number());
+    return mayBeForgotten
+        || !directory.isAnswered(tickets.computeIfAbsent(era, _ -> directory.ask()));
   }
 
   @SuppressWarnings("ReferenceEquality") // A map is immutable.
-  private boolean isPromotable(int group) {
+  private Promotable promotable() {
     Promotable known = promotable;
     Topology map = directory.map();
     if (known.map() != map) {
       known = promotableIn(map);
       promotable = known;
     }
-    return known.groups().get(group);
+    return known;
   }
 
   private static Promotable promotableIn(Topology map) {
-    BitSet groups = new BitSet();
-    Standbys.sitesOf(map).forEach(site -> Standbys.groupsOf(map, site.name()).forEach(groups::set));
-    return new Promotable(map, groups);
+    BitSet ofSites = new BitSet();
+    map.dataGroups().filter(group -> !map.siteOf(group).isEmpty()).forEach(ofSites::set);
+    BitSet withStandbys = new BitSet();
+    Standbys.sitesOf(map)
+        .forEach(site -> Standbys.groupsOf(map, site.name()).forEach(withStandbys::set));
+    return new Promotable(map, ofSites, withStandbys);
   }
 }

@@ -16,8 +16,10 @@ import io.viewq.simulator.cluster.RunningNode;
 import io.viewq.state.sessions.SessionNames;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * What holds while a group may serve in two eras at once. It judges by answers and maps alone: a
@@ -52,6 +54,7 @@ final class TwoErasChecker {
   /** By group, the era that a resume may have reached. */
   private final Map<Integer, Long> resumedEras = new HashMap<>();
 
+  private final Set<Integer> promotedGroups = new HashSet<>();
   private boolean knowsOfResumes = true;
 
   TwoErasChecker(Machines machines) {
@@ -62,6 +65,8 @@ final class TwoErasChecker {
   void look() {
     for (RunningNode node : machines.running()) {
       for (Site site : node.map().sites()) {
+        site.fences()
+            .forEach(fence -> fence.groups().forEach(it -> promotedGroups.add(it.group())));
         site.fences().stream()
             .filter(it -> it.state() == Fence.State.CONFIRMED)
             .flatMap(it -> it.groups().stream())
@@ -100,10 +105,14 @@ final class TwoErasChecker {
       }
     }
     Topology map = node.map();
+    // A recovered directory may have forgotten the standby, so the node's map cannot say.
+    boolean isPromoted = promotedGroups.contains(group);
     boolean isFromLaterEra =
         map.hasGroup(group)
             && map.zones().groupOf(request.getZone()) == group
-            && Standbys.sitesOf(map).stream().anyMatch(it -> Standbys.covers(map, it.name(), group))
+            && (isPromoted
+                || Standbys.sitesOf(map).stream()
+                    .anyMatch(it -> Standbys.covers(map, it.name(), group)))
             && eraOf(request) > SplitLineage.of(map, group).lastEra() + 1;
     return new Sent(node.machine().id(), group, request, leastEra, isFromLaterEra);
   }

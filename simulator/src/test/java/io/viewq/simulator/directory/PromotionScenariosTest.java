@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.viewq.cluster.topology.Fence;
 import io.viewq.cluster.topology.Fences;
 import io.viewq.cluster.topology.GroupSplit;
+import io.viewq.cluster.topology.Standbys;
 import io.viewq.cluster.topology.Topology;
 import io.viewq.group.Status;
 import io.viewq.group.copy.Copy;
@@ -34,6 +35,7 @@ final class PromotionScenariosTest {
   private final Machines machines = story.machines;
   private final List<Node> old = story.machinesAt(SITE);
   private final int group = operator.map().zones().groupOf(ZONE);
+  private final OldCopies withoutStandby = story.story.copy();
   private List<Enqueued> copied;
 
   @BeforeEach
@@ -223,6 +225,20 @@ final class PromotionScenariosTest {
 
     story.story.reunite();
     story.requireKeptAsTold(fence);
+  }
+
+  @Test
+  void aDirectoryThatHasForgottenEvenTheStandbyLetsNoSessionOfTheNewSideBeEnded() {
+    Fence fence = promoteWhileCutOff();
+    forgetOutOfTheHostsReach(withoutStandby);
+    assertThat(old).allMatch(it -> Standbys.of(it.running().orElseThrow().map(), SITE).isEmpty());
+    long strays = strays();
+
+    machines.await("many robots stray", 120_000, () -> strays() > strays + 10);
+
+    story.story.reunite();
+    story.requireKeptAsTold(fence);
+    story.requireGapIsKept(fence);
   }
 
   @Test

@@ -26,7 +26,7 @@ public enum LogVersion {
   public final int number;
 
   /** The level from which groups send it. */
-  private final int level;
+  public final int level;
 
   LogVersion(int number, int level) {
     this.number = number;
