@@ -3,6 +3,7 @@ package io.viewq.service;
 import io.viewq.group.Checkpoint;
 import io.viewq.protocol.wire.TaskState;
 import io.viewq.rows.Changes;
+import io.viewq.state.zones.SurrenderedCapacity;
 import io.viewq.state.zones.SurrenderedTask;
 import io.viewq.state.zones.ZoneHandover;
 import io.viewq.state.zones.ZoneSet;
@@ -23,6 +24,7 @@ final class FakeZoneSource implements ZoneSource {
   final List<String> calls = new ArrayList<>();
 
   final List<SurrenderedTask> saved = new ArrayList<>();
+  final List<SurrenderedCapacity> savedCapacities = new ArrayList<>();
   ZoneSet first = ZoneSet.ALL;
   ZoneSet wanted = ZoneSet.ALL;
   boolean isUp = true;
@@ -63,6 +65,11 @@ final class FakeZoneSource implements ZoneSource {
   public void forkBackup(int child, Checkpoint at, Consumer<Changes> childRows) {
     backups.add(child);
     calls.add("forkBackup");
+  }
+
+  @Override
+  public void saveCapacities(long position, Consumer<Consumer<SurrenderedCapacity>> capacities) {
+    capacities.accept(savedCapacities::add);
   }
 
   @Override

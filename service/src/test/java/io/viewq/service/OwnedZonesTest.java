@@ -3,6 +3,7 @@ package io.viewq.service;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.viewq.protocol.ZoneChoice;
+import io.viewq.protocol.wire.Configure;
 import io.viewq.protocol.wire.Enqueue;
 import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.protocol.wire.ReadEvents;
@@ -11,6 +12,7 @@ import io.viewq.protocol.wire.Request;
 import io.viewq.protocol.wire.Search;
 import io.viewq.protocol.wire.Sought;
 import io.viewq.state.Device;
+import io.viewq.state.zones.SurrenderedCapacity;
 import io.viewq.state.zones.ZoneHandover;
 import io.viewq.state.zones.ZoneHandover.State;
 import io.viewq.state.zones.ZoneSet;
@@ -193,6 +195,23 @@ class OwnedZonesTest extends GroupScenario {
     assertThat(directory.saved).hasSize(group.nodes.size() * ids.size());
     assertThat(directory.saved).extracting(task -> task.info().getId()).hasSameElementsAs(ids);
     assertThat(directory.saved).anyMatch(task -> task.info().hasHolder());
+  }
+
+  @Test
+  void theCapacitiesOfAZoneThatIsGivenUpAreSavedToo() {
+    group.recover();
+    group.pass(100);
+    for (String zone : List.of(SITE, "office")) {
+      Request.Builder request = in(zone, open(zone).claim()).toBuilder();
+      Configure.Builder closed = Configure.newBuilder().setLock("aisle").setCapacity(0);
+      a.send(request.setWrite(request.getWrite().toBuilder().setConfigure(closed)).build());
+    }
+
+    want(new ZoneHandover(5, State.MADE));
+
+    assertThat(directory.savedCapacities)
+        .hasSize(group.nodes.size())
+        .containsOnly(new SurrenderedCapacity(SITE, "aisle", 0));
   }
 
   @Test

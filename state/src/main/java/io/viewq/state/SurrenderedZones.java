@@ -14,6 +14,7 @@ import io.viewq.state.tasks.TaskBoard;
 import io.viewq.state.zones.SurrenderedTask;
 import io.viewq.state.zones.ZoneSource;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /**
@@ -40,6 +41,7 @@ record SurrenderedZones(TaskBoard board, Checkpoint at, OwnedZones.Loss loss) {
             .sorted()
             .toList();
     if (!zones.isEmpty()) {
+      source.saveCapacities(at.position(), out -> board.forEachCapacity(Set.copyOf(zones), out));
       for (TaskState state : UNFINISHED) {
         source.saveTasks(
             at.position(),

@@ -76,6 +76,7 @@ public final class OldGroup {
   private final Map<NodeId, Page> replicas = new TreeMap<>();
   private final Map<NodeId, String> problems = new TreeMap<>();
   private boolean isWhole = true;
+  private Optional<Instant> firstEventAt = Optional.empty();
 
   private OldGroup(Nodes nodes, Fence.Group old, Topology map) {
     this.nodes = nodes;
@@ -146,6 +147,12 @@ public final class OldGroup {
       for (Item item : page.changes()) {
         changes.add(changeOf(item, surePosition));
       }
+      firstEventAt =
+          firstEventAt.or(
+              () ->
+                  changes.stream()
+                      .findFirst()
+                      .map(it -> Instant.ofEpochMilli(it.event().getAtMs())));
       reader.take(changes);
       isWhole &= page.whole();
       from = page.next();
@@ -202,6 +209,15 @@ public final class OldGroup {
           (replicas.isEmpty() ? "no old disk was read" : "a majority of the old disks was not read")
               + (silent.isEmpty() ? ", since their data is gone" : " (" + silent + ")"));
     }
-    return Optional.of("the first events after its position have expired").filter(_ -> !isWhole);
+    return isWhole ? Optional.empty() : Optional.of(describeExpiry(old, firstEventAt));
+  }
+
+  static String describeExpiry(Fence.Group old, Optional<Instant> firstEventAt) {
+    return "the events from %s until %s have expired, so tasks that were enqueued or finished then are neither listed nor exported"
+        .formatted(
+            old.completeAtMillis() == Fence.UNKNOWN
+                ? "position " + old.keptTo()
+                : Instant.ofEpochMilli(old.completeAtMillis()),
+            firstEventAt.map(Instant::toString).orElse("the old side stopped"));
   }
 }

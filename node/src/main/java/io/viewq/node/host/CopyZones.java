@@ -5,6 +5,7 @@ import io.viewq.cluster.topology.ZoneSets;
 import io.viewq.group.Checkpoint;
 import io.viewq.protocol.wire.TaskState;
 import io.viewq.rows.Changes;
+import io.viewq.state.zones.SurrenderedCapacity;
 import io.viewq.state.zones.SurrenderedTask;
 import io.viewq.state.zones.ZoneHandover;
 import io.viewq.state.zones.ZoneSet;
@@ -64,6 +65,9 @@ final class CopyZones implements ZoneSource {
 
   @Override
   public void forkBackup(int child, Checkpoint at, Consumer<Changes> childRows) {}
+
+  @Override
+  public void saveCapacities(long position, Consumer<Consumer<SurrenderedCapacity>> capacities) {}
 
   @Override
   public void saveTasks(

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.viewq.protocol.wire.OnCancelled;
 import io.viewq.protocol.wire.TaskInfo;
 import io.viewq.protocol.wire.TaskState;
+import io.viewq.state.zones.SurrenderedCapacity;
 import io.viewq.state.zones.SurrenderedTask;
 import java.util.Locale;
 import tools.jackson.databind.json.JsonMapper;
@@ -54,6 +55,11 @@ final class ImportLines {
     String payload = info.getPayload().toStringUtf8().replace('\n', ' ').replace('\r', ' ');
     line.putRawValue("payload", new RawValue(payload));
     return (JsonMapper.shared().writeValueAsString(line) + "\n").getBytes(UTF_8);
+  }
+
+  /** It is for a person, since {@code import} takes no settings. */
+  static byte[] of(SurrenderedCapacity capacity) {
+    return (JsonMapper.shared().writeValueAsString(capacity) + "\n").getBytes(UTF_8);
   }
 
   /** A reply's id has a character that no client may give a new task. */

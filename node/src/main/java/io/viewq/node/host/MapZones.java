@@ -7,6 +7,7 @@ import io.viewq.group.Checkpoint;
 import io.viewq.node.directory.MapSource;
 import io.viewq.protocol.wire.TaskState;
 import io.viewq.rows.Changes;
+import io.viewq.state.zones.SurrenderedCapacity;
 import io.viewq.state.zones.SurrenderedTask;
 import io.viewq.state.zones.ZoneHandover;
 import io.viewq.state.zones.ZoneSet;
@@ -86,15 +87,30 @@ final class MapZones implements ZoneSource {
   @Override
   public void saveTasks(long position, TaskState state, Consumer<Consumer<SurrenderedTask>> tasks) {
     String kind = state.name().toLowerCase(Locale.ROOT);
+    save(
+        position,
+        kind,
+        kind + " tasks",
+        lines -> tasks.accept(it -> lines.accept(ImportLines.of(it))));
+  }
+
+  @Override
+  public void saveCapacities(long position, Consumer<Consumer<SurrenderedCapacity>> capacities) {
+    save(
+        position,
+        "capacities",
+        "locks' capacities",
+        lines -> capacities.accept(it -> lines.accept(ImportLines.of(it))));
+  }
+
+  private void save(long position, String kind, String inWords, Consumer<Consumer<byte[]>> lines) {
     try {
-      if (disk.setTasksAside(
-          "of-group-" + group + "-at-" + position + "-" + kind,
-          lines -> tasks.accept(task -> lines.accept(ImportLines.of(task))))) {
+      if (disk.setTasksAside("of-group-" + group + "-at-" + position + "-" + kind, lines)) {
         LOG.error(
-            "since a recovery, group {} has had {} tasks in zones that belong to another group. They"
+            "since a recovery, group {} has had {} in zones that belong to another group. They"
                 + " are now only in set-aside/: see \"Tasks of a second owner\" in docs/operating/recovery.md",
             group,
-            kind);
+            inWords);
       }
     } catch (IOException | UncheckedIOException e) {
       // Without the cause, which would halt the node's other groups too.

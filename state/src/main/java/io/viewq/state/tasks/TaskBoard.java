@@ -19,8 +19,10 @@ import io.viewq.rows.Store;
 import io.viewq.rows.UndoLog;
 import io.viewq.state.events.LaterEvents;
 import io.viewq.state.zones.SplitHistory;
+import io.viewq.state.zones.SurrenderedCapacity;
 import io.viewq.state.zones.ZoneSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -258,6 +260,21 @@ public final class TaskBoard {
         entry != null;
         entry = tables.indexes().ceiling(index, entry.rank().next())) {
       visitor.accept(entry.target().secondText());
+      cache.trim();
+    }
+  }
+
+  /** Gives a visitor each capacity in those zones that is not the default. */
+  public void forEachCapacity(Set<String> zones, Consumer<SurrenderedCapacity> visitor) {
+    for (IndexEntry entry = tables.indexes().first(Keys.capacities());
+        entry != null;
+        entry = tables.indexes().ceiling(Keys.capacities(), entry.rank().next())) {
+      Locks.Lock lock = tables.locks().at(entry.target());
+      if (zones.contains(lock.zone.text())) {
+        visitor.accept(
+            new SurrenderedCapacity(
+                lock.zone.text(), entry.target().secondText(), lock.capacity()));
+      }
       cache.trim();
     }
   }

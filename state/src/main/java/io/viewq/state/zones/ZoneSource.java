@@ -43,6 +43,9 @@ public interface ZoneSource {
    */
   void saveTasks(long position, TaskState state, Consumer<Consumer<SurrenderedTask>> tasks);
 
+  /** Does the same for the capacities of their locks. */
+  void saveCapacities(long position, Consumer<Consumer<SurrenderedCapacity>> capacities);
+
   /** Hears what this replica owns at a position, when it starts and whenever that changes. */
   void owned(long position, ZoneSet share);
 }

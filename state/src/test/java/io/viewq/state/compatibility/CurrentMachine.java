@@ -24,6 +24,7 @@ import io.viewq.state.tasks.EntryLimits;
 import io.viewq.state.tasks.LogVersion;
 import io.viewq.state.validation.InvalidRequestException;
 import io.viewq.state.validation.ValidRequest;
+import io.viewq.state.zones.SurrenderedCapacity;
 import io.viewq.state.zones.SurrenderedTask;
 import io.viewq.state.zones.ZoneHandover;
 import io.viewq.state.zones.ZoneSet;
@@ -147,6 +148,9 @@ final class CurrentMachine implements Machine, StateMachine.Listener, ZoneSource
   public void forkBackup(int child, Checkpoint at, Consumer<Changes> childRows) {
     fork(child, at, childRows);
   }
+
+  @Override
+  public void saveCapacities(long position, Consumer<Consumer<SurrenderedCapacity>> capacities) {}
 
   @Override
   public void saveTasks(long position, TaskState state, Consumer<Consumer<SurrenderedTask>> tasks) {
