@@ -39,6 +39,8 @@ The probes ride in writes that a busy node makes anyway, and stop while it rests
   A pause is now told from a lag by whether the peer was heard while it grew.
 - **Counting every repair.** Behind a queueing discipline, a healthy link reached 8 lossy ticks with no lag, probably from packets that changed places. A wrong verdict would also hold the right one off for 10 s, so this is the other suspect for those 2,361 ms. Repairs now count only on a link that has lately lagged.
 - **Excusing only the lag until a large message has arrived.** What had queued behind it made the lag grow on. A second reader found that, by letting the old scenarios begin after the 5 s in which nobody is judged.
+- **Comparing a busy link's lossy ticks with a quiet one's.** At 1% loss on all links, the one busy sequencer had far more, and its group moved three times in 70 s. A witness's share of the last 5 s is now scaled to the suspect's packets.
+  A loss that begins everywhere at once can still cost one takeover, since a quiet link has yet to show it.
 - **Deleting the search's turn of 300 ms.** Verdicts by heartbeats still come up to 100 ms apart, so the wrong successor won in some seeds. It stays for those, and a bad link has the turn of 50 ms.
 - **Passing the majority's verdict on in the slow node's heartbeats,** in its place. It came about 56 ms late.
 - **Reproducing a lack of CPU with five nodes on three busy cores.** Waits reached a minute, but neither build had a takeover, since the scheduler favours the detector's sleeping thread. Only stalls of the whole process do it.

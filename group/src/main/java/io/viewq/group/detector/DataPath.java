@@ -10,6 +10,9 @@ final class DataPath {
 
   private static final double LOSS_MEMORY_MILLIS = 250;
 
+  /** A quiet link needs this long to show a small rate of loss. */
+  private static final double USUAL_LOSS_MEMORY_MILLIS = 5_000;
+
   /** A longer lag is a failure, and no measure of what is usual. */
   private static final long LONGEST_LAG_MILLIS = 1_000;
 
@@ -36,6 +39,9 @@ final class DataPath {
 
   private long slicesAt = Integer.MIN_VALUE;
   private double lossyTicks;
+  private double recentPackets;
+  private double usualLossyTicks;
+  private double usualPackets;
   private long laggedAt = Integer.MIN_VALUE;
 
   /** Takes a heartbeat's round trip. The least recent one is distance, and not lag. */
@@ -48,7 +54,14 @@ final class DataPath {
     int packets = reading.packets() - last.packets();
     int repairs = reading.repairs() - last.repairs();
     boolean isLossy = repairs > 0 && packets > 0 && repairs >= packets / LOSSY_ONE_IN;
-    lossyTicks = lossyTicks * (1 - stepMillis / LOSS_MEMORY_MILLIS) + (isLossy ? 1 : 0);
+    double kept = 1 - stepMillis / LOSS_MEMORY_MILLIS;
+    lossyTicks = lossyTicks * kept + (isLossy ? 1 : 0);
+    // A link that was closed or unread has no last count.
+    int carried = last.packets() == 0 ? 0 : Math.max(0, packets);
+    recentPackets = recentPackets * kept + carried;
+    double keptLong = 1 - stepMillis / USUAL_LOSS_MEMORY_MILLIS;
+    usualLossyTicks = usualLossyTicks * keptLong + (isLossy && carried > 0 ? 1 : 0);
+    usualPackets = usualPackets * keptLong + carried;
     last = reading;
 
     long waitedMillis = (long) reading.unansweredProbes() * FailureDetector.TICK_MILLIS;
@@ -91,6 +104,19 @@ final class DataPath {
   /** Counts ticks and not packets, since one burst that TCP repairs at once harms nobody. */
   double lossyTicks() {
     return lossyTicks;
+  }
+
+  /**
+   * Returns this link's lossy ticks, or those that it would have if it were as busy as that one.
+   */
+  double lossyTicksBeside(DataPath busier) {
+    return Math.max(lossyTicks, usualLossyTicks * busier.recentPackets / Math.max(1, usualPackets));
+  }
+
+  /** Says that the loss so far was a fault of this link's own, and excuses no other. */
+  void forgetUsualLoss() {
+    usualLossyTicks = 0;
+    usualPackets = 0;
   }
 
   /** Packets that merely change places count as repairs too, but keep no probe waiting. */

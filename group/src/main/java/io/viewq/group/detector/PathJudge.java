@@ -50,7 +50,7 @@ final class PathJudge {
       if (isComparable(peer, other) && !other.isSlow()) {
         hasWitness = true;
         othersLagMillis = Math.max(othersLagMillis, other.path().lagMillis());
-        othersLossyTicks = Math.max(othersLossyTicks, other.path().lossyTicks());
+        othersLossyTicks = Math.max(othersLossyTicks, other.path().lossyTicksBeside(peer.path()));
       }
     }
     boolean lags =

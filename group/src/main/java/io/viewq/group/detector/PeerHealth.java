@@ -243,6 +243,7 @@ final class PeerHealth {
     if (isSlow && now - excessiveAt >= recoveryMillis) {
       isSlow = false;
       hasBadLink = false;
+      path.forgetUsualLoss();
       excessMillis = 0;
       recoveredAt = now;
       didLeadingSlowIt = excessiveAt - slowAt < OWN_FAULT_MILLIS;

@@ -33,6 +33,18 @@ final class PathJudgeTest {
   }
 
   @Test
+  void notEvenTheOnlyBusyLink() {
+    // All lose one packet in a hundred, and the first becomes busy after three seconds.
+    IntFunction<Reading> quiet = tick -> new Reading(0, 2 * tick, tick / 50, Bulk.NONE);
+    IntFunction<Reading> busy =
+        tick -> {
+          int packets = 2 * tick + 48 * Math.max(0, tick - 300);
+          return new Reading(tick % 4, packets, packets / 100, Bulk.NONE);
+        };
+    assertThat(slowAfter(1_000, List.of(busy, quiet, quiet, quiet))).isEmpty();
+  }
+
+  @Test
   void norDoRepairsThatDelayNothing() {
     IntFunction<Reading> reordered = tick -> new Reading(0, 50 * tick, 5 * tick, Bulk.NONE);
     assertThat(slowAfter(100, List.of(reordered, SOUND, SOUND, SOUND))).isEmpty();
