@@ -190,9 +190,10 @@ final class Indexes {
     return count;
   }
 
-  /** Returns when the earliest entry in {@code [from, to)} is ready. There must be one. */
+  /** Returns when the earliest entry in {@code [from, to)} is ready, or the end of time. */
   long earliestMillis(Key index, Rank from, Rank to) {
-    return earliestMillis(page(index), from, to);
+    IndexPage root = pages.get(index);
+    return root == null ? Long.MAX_VALUE : earliestMillis(root, from, to);
   }
 
   private long earliestMillis(IndexPage page, Rank from, Rank to) {

@@ -246,7 +246,7 @@ final class Keys {
     return Key.of(0x40, zone, lock);
   }
 
-  /** The index of a lock's ready and delayed tasks, by queue number and then in claim order. */
+  /** The index of the tasks in a lock's {@link Lanes} that need no other lock. */
   static Key lanes(Name zone, Name lock) {
     return Key.of(0x41, zone, lock);
   }
@@ -314,6 +314,11 @@ final class Keys {
   /** The index of a lock's ready and delayed tasks that need others too: see {@link LockRow}. */
   static Key wanting(Name zone, Name lock) {
     return Key.of(0x53, zone, lock);
+  }
+
+  /** The index of those that are in its {@link Lanes}. */
+  static Key jointLanes(Name zone, Name lock) {
+    return Key.of(0x5B, zone, lock);
   }
 
   /** The index of one of the {@link LockBranches}, in claim order. */

@@ -148,7 +148,7 @@ final class LockBranches {
   private void attach(TaskQueue queue, Task task) {
     int depth = Invariant.present(task.locks).pathLength() - 1;
     if (depth == 0) {
-      locks.of(task).addWaiting(queue, task.offer());
+      locks.of(task).addJoint(queue, task.offer());
     } else {
       offers.block(queue, task.offer());
       replace(queue, task, depth, null, task.offer());
@@ -158,7 +158,7 @@ final class LockBranches {
   private void detach(TaskQueue queue, Task task) {
     int depth = Invariant.present(task.locks).pathLength() - 1;
     if (depth == 0) {
-      locks.of(task).removeWaiting(queue, task.offer());
+      locks.of(task).removeJoint(queue, task.offer());
     } else {
       replace(queue, task, depth, task.offer(), null);
       offers.unblock(queue, task.offer());
@@ -205,10 +205,10 @@ final class LockBranches {
       TaskQueue queue, Lock lock, @Nullable IndexEntry out, @Nullable IndexEntry in) {
     if (in != null) {
       offers.unblock(queue, in);
-      lock.addWaiting(queue, in);
+      lock.addJoint(queue, in);
     }
     if (out != null) {
-      lock.removeWaiting(queue, out);
+      lock.removeJoint(queue, out);
       offers.block(queue, out);
     }
   }

@@ -5,9 +5,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The ready and delayed tasks of one lock in one queue, in claim order. They are that queue's part
- * of the lock's index. Entries come and go ranked as in {@link Offers}.
+ * of its {@link Lanes}. Entries come and go ranked as in {@link Offers}.
  */
-record LockQueue(Indexes indexes, Key index, TaskQueue queue) {
+record LockQueue(Lanes all, TaskQueue queue) {
   /**
    * What a lane shows to claims.
    *
@@ -17,12 +17,13 @@ record LockQueue(Indexes indexes, Key index, TaskQueue queue) {
    */
   record Front(IndexEntry task, @Nullable IndexEntry notice) {}
 
-  void add(IndexEntry task) {
-    indexes.add(index, task.rank().inQueue(queue.number), task.target());
+  /** Like the next, it takes the one of the two indexes that is for that task. */
+  void add(Key index, IndexEntry task) {
+    all.indexes().add(index, task.rank().inQueue(queue.number), task.target());
   }
 
-  void remove(IndexEntry task) {
-    indexes.remove(index, task.rank().inQueue(queue.number));
+  void remove(Key index, IndexEntry task) {
+    all.indexes().remove(index, task.rank().inQueue(queue.number));
   }
 
   boolean isEmpty() {
@@ -38,7 +39,7 @@ record LockQueue(Indexes indexes, Key index, TaskQueue queue) {
       return new Front(head, null);
     }
     long earliestMillis = earliestBefore(Rank.startOfQueue(queue.number + 1));
-    IndexEntry task = Linked.row(firstReadyBy(Math.max(millis, earliestMillis)), index);
+    IndexEntry task = Linked.row(firstReadyBy(Math.max(millis, earliestMillis)), all.sole());
     if (task.isAt(head)) {
       return new Front(head, null);
     }
@@ -47,13 +48,13 @@ record LockQueue(Indexes indexes, Key index, TaskQueue queue) {
   }
 
   private @Nullable IndexEntry firstReadyBy(long millis) {
-    IndexEntry entry = indexes.ceiling(index, Rank.startOfQueue(queue.number), millis);
+    IndexEntry entry = all.ceiling(Rank.startOfQueue(queue.number), millis);
     return entry == null || entry.rank().queue() != queue.number
         ? null
         : new IndexEntry(entry.rank().inQueue(0), entry.target());
   }
 
   private long earliestBefore(Rank end) {
-    return indexes.earliestMillis(index, Rank.startOfQueue(queue.number), end);
+    return all.earliestMillis(Rank.startOfQueue(queue.number), end);
   }
 }

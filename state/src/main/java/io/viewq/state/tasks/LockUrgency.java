@@ -8,12 +8,11 @@ import io.viewq.rows.RowWriter;
 import io.viewq.rows.Rows;
 import io.viewq.rows.Table;
 import java.util.function.BooleanSupplier;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds the priority of the most urgent ready task that needs a lock, in any unpaused queue. A lock
- * is named by the key of its {@linkplain Keys#lanes lanes}.
+ * Finds the priority of the most urgent ready task that needs a lock and no other, in any unpaused
+ * queue. A lock is named by the key of its {@linkplain Keys#lanes lanes}.
  *
  * <p>Nearly every lock has few lanes, whose fronts are simply compared. One that gets more also
  * gets a <em>ranking</em>, and keeps it while any task waits for it. That is an index in claim
@@ -57,12 +56,8 @@ final class LockUrgency {
     return fill(lanes, this::takeStep) && putBackUnpaused(zoneOf(lanes)) && setAsidePaused(lanes);
   }
 
-  /**
-   * Whether a ready task of an unpaused queue needs it, and has a lower priority than that.
-   *
-   * @param counts is asked about that task's rank in the lanes
-   */
-  boolean isNeededBefore(Key lanes, long priority, Predicate<Rank> counts) {
+  /** Whether a ready task of an unpaused queue needs it, and has a lower priority than that. */
+  boolean isNeededBefore(Key lanes, long priority) {
     // Tasks that were unblocked since `prepare` may have begun a ranking, and left it unfilled.
     // They are few, and so are the lanes then.
     boolean isRanked = hasWholeRanking(lanes);
@@ -73,9 +68,7 @@ final class LockUrgency {
       budget.spendOnTask();
       Rank rank = entry.rank();
       long queue = isRanked ? queueOf(entry) : rank.queue();
-      if (rank.value() < priority
-          && !isPaused(lanes, queue)
-          && anyCountsFrom(lanes, rank.inQueue(queue), priority, counts)) {
+      if (rank.value() < priority && !isPaused(lanes, queue)) {
         return true;
       } else if (rank.value() >= priority && isRanked) {
         break;
@@ -83,23 +76,6 @@ final class LockUrgency {
       entry = firstReady(index, isRanked ? rank.next() : Rank.startOfQueue(queue + 1));
     }
     return false;
-  }
-
-  /**
-   * Looks a short way down a lane. Its front may be waiting for another lock, and no claim moves it
-   * aside while this one goes from each completion to its {@code next}.
-   */
-  private boolean anyCountsFrom(Key lanes, Rank front, long priority, Predicate<Rank> counts) {
-    Rank rank = front;
-    for (int seen = 1; !counts.test(rank); seen++) {
-      IndexEntry next = seen < KeptLocks.FIRST_IN_LINE ? firstReady(lanes, rank.next()) : null;
-      if (next == null || next.rank().queue() != front.queue() || next.rank().value() >= priority) {
-        return false;
-      }
-      budget.spendOnTask();
-      rank = next.rank();
-    }
-    return true;
   }
 
   /** Returns its most urgent ready task in an unpaused queue. Must follow {@link #prepare}. */
@@ -129,10 +105,10 @@ final class LockUrgency {
   }
 
   /** Must follow each addition to a lane. Takes the task's rank as in {@link Offers}. */
-  void noteAdded(Key lanes, TaskQueue queue, Rank task, boolean isNewLane) {
+  void noteAdded(Key lanes, TaskQueue queue, Rank task, boolean mayBeNewLane) {
     if (hasRanking(lanes)) {
       rankFirstOf(lanes, queue.number, task.value());
-    } else if (isNewLane && !hasFewLanes(lanes)) {
+    } else if (mayBeNewLane && !hasFewLanes(lanes)) {
       unrankedFrom.create(Keys.unrankedFrom(lanes), Rank.LOWEST);
       int[] steps = {0};
       var _ = fill(lanes, () -> steps[0]++ <= 2 * budget.lanesPerLock());

@@ -224,6 +224,7 @@ final class Locks {
     // Each is null until it is needed, which for most locks is never.
     private @Nullable Key parkedLanes;
     private @Nullable Key wanting;
+    private @Nullable Key jointLanes;
 
     private Lock(Name zone, Name name) {
       this.zone = zone;
@@ -340,11 +341,6 @@ final class Locks {
           : List.of(lone);
     }
 
-    private boolean isWantedBy(Rank task) {
-      List<IndexEntry> next = listWanting(task, Long.MAX_VALUE, 1);
-      return !next.isEmpty() && next.getFirst().rank().equals(task);
-    }
-
     void removeWanting(TaskQueue queue, IndexEntry task) {
       stopKeeping();
       LockRow row = Linked.row(rows.get(key), key);
@@ -421,7 +417,8 @@ final class Locks {
     private void parkFirstLanes(TaskQueue home, boolean lacksOffer) {
       int most = budget.earnLanesOfLock();
       boolean isOfferOwed = lacksOffer;
-      IndexEntry front = indexes.first(lanes);
+      Lanes all = allLanes();
+      IndexEntry front = all.ceiling(Rank.LOWEST, Long.MAX_VALUE);
       for (int seen = 0; front != null && seen < most; seen++) {
         long number = front.rank().queue();
         TaskQueue queue = number == home.number ? home : queues.numbered(zone, number);
@@ -432,7 +429,7 @@ final class Locks {
         } else if (!isParked(queue)) {
           tidy(queue);
         }
-        front = indexes.ceiling(lanes, Rank.startOfQueue(number + 1));
+        front = all.ceiling(Rank.startOfQueue(number + 1), Long.MAX_VALUE);
       }
       if (isOfferOwed && front != null) {
         show(home);
@@ -524,7 +521,7 @@ final class Locks {
      * priority than that.
      */
     boolean isNeededMoreUrgently(long priority) {
-      return urgency.isNeededBefore(lanes, priority, task -> !isWantedBy(task));
+      return urgency.isNeededBefore(lanes, priority);
     }
 
     @Nullable IndexEntry mostUrgent() {
@@ -557,10 +554,24 @@ final class Locks {
       }
     }
 
+    /** Adds a task that needs no other lock to its lane. */
     void addWaiting(TaskQueue queue, IndexEntry task) {
       LockQueue.Front shown = shown(queue);
-      lane(queue).add(task);
-      urgency.noteAdded(lanes, queue, task.rank(), /* isNewLane= */ shown == null);
+      lane(queue).add(lanes, task);
+      urgency.noteAdded(
+          lanes, queue, task.rank(), /* mayBeNewLane= */ shown == null || wantingCount() > 0);
+      offerOrBlock(queue, task, shown);
+    }
+
+    /** The same for one that needs others, and is {@linkplain #addWanting listed}. */
+    void addJoint(TaskQueue queue, IndexEntry task) {
+      LockQueue.Front shown = shown(queue);
+      lane(queue).add(jointLanes(), task);
+      offerOrBlock(queue, task, shown);
+    }
+
+    /** Takes a task that has just joined a lane, and what that showed before. */
+    private void offerOrBlock(TaskQueue queue, IndexEntry task, LockQueue.@Nullable Front shown) {
       if (shown == null && isFull() && hasFewParkedLanes()) {
         markParked(queue);
       }
@@ -590,20 +601,28 @@ final class Locks {
       }
     }
 
-    void removeWaiting(TaskQueue queue, IndexEntry task) {
-      if (withdraw(queue, task)) {
+    void removeJoint(TaskQueue queue, IndexEntry task) {
+      LockQueue.Front shown = frontIn(queue);
+      lane(queue).remove(jointLanes(), task);
+      if (withdrawOrUnblock(queue, task, shown)) {
         show(queue);
       }
     }
 
     /**
-     * Takes a task off its lane. Returns whether the caller must {@link #show} the next, or {@link
-     * #take} the lock.
+     * Takes a task that needs no other lock off its lane. Returns whether the caller must {@link
+     * #show} the next, or {@link #take} the lock.
      */
     boolean withdraw(TaskQueue queue, IndexEntry task) {
       LockQueue.Front shown = isParked(queue) ? null : shown(queue);
-      lane(queue).remove(task);
+      lane(queue).remove(lanes, task);
       urgency.noteRemoved(lanes, queue, task.rank());
+      return withdrawOrUnblock(queue, task, shown);
+    }
+
+    /** Takes a task that has just left a lane, and what claims saw of that before. */
+    private boolean withdrawOrUnblock(
+        TaskQueue queue, IndexEntry task, LockQueue.@Nullable Front shown) {
       if (shown == null) {
         offers.unblock(queue, task);
         if (lane(queue).isEmpty()) {
@@ -734,8 +753,19 @@ final class Locks {
       return Keys.laterHolders(zone, name);
     }
 
-    private LockQueue lane(TaskQueue queue) {
-      return new LockQueue(indexes, lanes, queue);
+    LockQueue lane(TaskQueue queue) {
+      return new LockQueue(allLanes(), queue);
+    }
+
+    private Lanes allLanes() {
+      return new Lanes(indexes, lanes, wantingCount() == 0 ? null : jointLanes());
+    }
+
+    private Key jointLanes() {
+      if (jointLanes == null) {
+        jointLanes = Keys.jointLanes(zone, name);
+      }
+      return jointLanes;
     }
 
     private Key noticeTime(TaskQueue queue) {

@@ -189,16 +189,11 @@ final class Offers {
   @Nullable IndexEntry firstListed(TaskQueue queue, Rank from) {
     long millis = ledger.delaysEndedMillis;
     IndexEntry withRow =
-        earlier(
+        IndexEntry.earlier(
             indexes.ceiling(queue.offeredIndex, from, millis),
             indexes.ceiling(queue.blockedIndex, from, millis));
     List<IndexEntry> inRun = runs.list(queue, from, 1);
-    return inRun.isEmpty() ? withRow : earlier(withRow, inRun.getFirst());
-  }
-
-  private static @Nullable IndexEntry earlier(
-      @Nullable IndexEntry one, @Nullable IndexEntry other) {
-    return one == null || (other != null && other.rank().isBefore(one.rank())) ? other : one;
+    return inRun.isEmpty() ? withRow : IndexEntry.earlier(withRow, inRun.getFirst());
   }
 
   private static boolean isOpen(TaskQueue queue) {

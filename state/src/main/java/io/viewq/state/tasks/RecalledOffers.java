@@ -217,10 +217,7 @@ record RecalledOffers(
   private @Nullable IndexEntry frontOf(Locks.Lock lock, Key key) {
     TaskQueue queue = tables.queues().find(key);
     LockQueue.Front front =
-        queue == null
-            ? null
-            : new LockQueue(tables.indexes(), lock.lanes, queue)
-                .front(tables.ledger().delaysEndedMillis);
+        queue == null ? null : lock.lane(queue).front(tables.ledger().delaysEndedMillis);
     return front == null ? null : front.task();
   }
 

@@ -414,7 +414,7 @@ final class Runs {
         indexes.add(
             left == tasks ? queue.offeredIndex : queue.blockedIndex, task.claimRank(), task.key);
         if (lane != null) {
-          lane.add(task.offer());
+          lane.add(lane.all().sole(), task.offer());
         }
       }
     }
@@ -436,6 +436,6 @@ final class Runs {
     if (taskCount > 1) {
       indexes.noteEmpty(Keys.parkedLanes(queue.zone, lock));
     }
-    return new LockQueue(indexes, lanes, queue);
+    return new LockQueue(new Lanes(indexes, lanes, /* joint= */ null), queue);
   }
 }

@@ -1,6 +1,7 @@
 package io.viewq.state.tasks;
 
 import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.partitioningBy;
 import static java.util.stream.Collectors.toSet;
 
 import io.viewq.protocol.wire.TaskState;
@@ -192,7 +193,13 @@ final class BoardAudit {
       return;
     }
     List<Task> inLanes = waiting.stream().filter(it -> branches.isInLaneOf(name, it)).toList();
-    expect(targetsOf(lock.lanes).equals(keysOf(inLanes)), "wrong tasks in the lanes of", name);
+    Map<Boolean, List<Task>> byKind =
+        inLanes.stream().collect(partitioningBy(Task::hasSeveralLocks));
+    expect(
+        targetsOf(lock.lanes).equals(keysOf(byKind.get(false)))
+            && targetsOf(Keys.jointLanes(zone, name)).equals(keysOf(byKind.get(true))),
+        "wrong tasks in the lanes of",
+        name);
     Set<Key> parked = new HashSet<>();
     inLanes.stream()
         .collect(groupingBy(Task::queueKey))

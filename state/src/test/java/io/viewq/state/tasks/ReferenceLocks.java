@@ -76,9 +76,7 @@ final class ReferenceLocks {
     return lastPlacesOf(item)
         .anyMatch(
             lock ->
-                (freed.contains(lock)
-                        && wanting(lock).count() < KeptLocks.FIRST_IN_LINE
-                        && isOutranked(item, lock))
+                (freed.contains(lock) && isOutranked(item, lock))
                     || wanting(lock).anyMatch(it -> isSurelyKeptFor(it, item)));
   }
 

@@ -173,7 +173,7 @@ class SeveralLocksTest {
   void nextYieldsToAnUrgentTaskBehindOnesThatCannotGetTheirOtherLocks(int furtherQueues) {
     Queue<ClaimedTask> held = beginStream("pick");
     IntStream.range(0, furtherQueues).forEach(i -> board.enqueue("q" + i, task("q" + i, "a")));
-    for (int i = 1; i < KeptLocks.FIRST_IN_LINE; i++) {
+    for (int i = 0; i < 200; i++) {
       board.enqueue("other", task("h" + i, "p" + i));
       board.take("other");
       board.enqueue("rush", task("stuck" + i, "a", "p" + i).setPriority(URGENT));

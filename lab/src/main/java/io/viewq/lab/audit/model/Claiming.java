@@ -39,7 +39,7 @@ final class Claiming {
             .ifPresent(Claiming::passedOver);
       }
       lastPlacesOf(task)
-          .filter(lock -> freedLocks.contains(lock) && withSeveralLocks(lock).findAny().isEmpty())
+          .filter(freedLocks::contains)
           .flatMap(lock -> moreUrgentFor(lock, task))
           .filter(urgent -> urgent.state == READY)
           .findAny()
