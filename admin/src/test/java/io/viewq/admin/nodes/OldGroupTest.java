@@ -11,8 +11,8 @@ import org.junit.jupiter.api.Test;
 class OldGroupTest {
   @Test
   void expiredEventsAreNamedByTheirTimes() {
-    Fence.Group dated = new Fence.Group(2, 7, List.of(), /* completeAtMillis= */ 60_000, 41);
-    Fence.Group undated = new Fence.Group(2, 7, List.of(), Fence.UNKNOWN, 41);
+    Fence.Group dated = new Fence.Group(2, 7, 0, List.of(), /* completeAtMillis= */ 60_000, 41);
+    Fence.Group undated = new Fence.Group(2, 7, 0, List.of(), Fence.UNKNOWN, 41);
 
     assertThat(OldGroup.describeExpiry(dated, Optional.of(Instant.ofEpochSecond(3_600))))
         .contains("from 1970-01-01T00:01:00Z until 1970-01-01T01:00:00Z", "nor exported");

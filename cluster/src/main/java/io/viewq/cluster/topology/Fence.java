@@ -41,18 +41,20 @@ public record Fence(
    * One group that was taken away.
    *
    * @param era the old replicas' eras are below it, and the group's later ones above
+   * @param formerEra that of the lineup which was replaced, or 0 if that had yet to begin its era
    * @param nodes all that may have a seat in the old era. A recruit gets one only once the map has
    *     it, so an old side that is cut off can add no other
    * @param completeAtMillis the wall-clock time until which the new era has all of the old
-   * @param keptTo the last position that both have in common
+   * @param keptTo the last position that both have in common, or 0 if that cannot be told
    */
-  public record Group(int group, long era, List<NodeId> nodes, long completeAtMillis, long keptTo) {
+  public record Group(
+      int group, long era, long formerEra, List<NodeId> nodes, long completeAtMillis, long keptTo) {
     public Group {
       nodes = List.copyOf(nodes);
     }
 
     Group keepingTo(long position) {
-      return new Group(group, era, nodes, completeAtMillis, position);
+      return new Group(group, era, formerEra, nodes, completeAtMillis, position);
     }
   }
 

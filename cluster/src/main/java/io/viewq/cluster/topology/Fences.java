@@ -118,14 +118,19 @@ public final class Fences {
             it.version() == report.fence() ? it.hearing(report, map.version() + 1, replicas) : it);
   }
 
-  /** A promotion that is undone goes back to a history which left the other at the earlier one. */
+  /**
+   * A promotion that is undone goes back to a history which left the other at the earlier one. A
+   * copy that has missed a whole era may have left it anywhere, so its positions say nothing.
+   */
   static Topology record(Topology map, MapChange.Kept report) {
+    List<Fence.Group> kept =
+        map.site(report.site()).stream().flatMap(site -> keeping(site, report.group())).toList();
+    boolean hasMissedEra = kept.stream().allMatch(it -> report.fromEra() < it.formerEra());
     long position =
-        map.site(report.site()).stream()
-            .flatMap(site -> keeping(site, report.group()))
+        kept.stream()
             .mapToLong(Fence.Group::keptTo)
             .filter(it -> it != Fence.UNKNOWN)
-            .reduce(report.position(), Math::min);
+            .reduce(hasMissedEra ? 0 : report.position(), Math::min);
     return edit(
         map,
         report.site(),

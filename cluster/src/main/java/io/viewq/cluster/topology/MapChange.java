@@ -237,9 +237,13 @@ public sealed interface MapChange {
   @JsonTypeName("fenced")
   record Fenced(String site, long fence, NodeId node, long process, long seen) implements Report {}
 
-  /** A group has begun the era that follows that fence, after that position. */
+  /**
+   * A group has begun the era that follows that fence, after that position.
+   *
+   * @param fromEra that of the last lineup in the history which it has gone on from
+   */
   @JsonTypeName("kept")
-  record Kept(String site, long fence, int group, long position) implements Report {}
+  record Kept(String site, long fence, int group, long position, long fromEra) implements Report {}
 
   /** A replica keeps finding no room for its copy, in the split that began with that version. */
   @JsonTypeName("no_room")

@@ -67,6 +67,7 @@ record Reseating(String site, String place, List<NodeId> lost, List<NodeId> heir
           new Fence.Group(
               group,
               groups.get(group).era(),
+              map.group(group).owesEra() ? 0 : lineup.era(),
               Stream.concat(lineup.replicas().stream(), Stream.ofNullable(lineup.recruit()))
                   .toList(),
               // Two histories that an earlier promotion has parted have had nothing in common

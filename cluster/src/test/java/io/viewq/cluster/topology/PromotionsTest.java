@@ -148,9 +148,9 @@ class PromotionsTest {
   @Test
   void anUndoingSeatsTheOldNodesAndReportsWhereTheHistoriesParted() {
     cluster.make(new MapChange.Promote("a", "h", 0, List.of(), Map.of(2, 77L)));
-    cluster.make(new MapChange.Kept("a", fence().version(), 2, 100));
+    cluster.make(new MapChange.Kept("a", fence().version(), 2, 100, /* fromEra= */ 0));
     cluster.make(promote("a"));
-    cluster.make(new MapChange.Kept("a", fence().version(), 2, 150));
+    cluster.make(new MapChange.Kept("a", fence().version(), 2, 150, /* fromEra= */ 0));
 
     assertThat(cluster.map.replicasOf(2)).hasSameElementsAs(nodes(1, 2, 3));
     assertThat(fence().place()).isEqualTo("h");
@@ -224,7 +224,7 @@ class PromotionsTest {
             "a",
             true,
             Fence.State.UNFENCED,
-            List.of(new Fence.Group(-1, 1, nodes(1), 0, 0)),
+            List.of(new Fence.Group(-1, 1, 0, nodes(1), 0, 0)),
             List.of());
 
     assertRefused(

@@ -33,7 +33,7 @@ import org.jspecify.annotations.Nullable;
  * brings it stable entries and snapshots, all on one thread.
  */
 public final class Copy implements Group {
-  /** How often the time of its last completeness is saved, if that has changed. */
+  /** How often the time of its last completeness is saved, once it has one. */
   private static final long SAVE_MILLIS = 10_000;
 
   /** It takes no entries while so many windows of them are undelivered, as they pin the log. */
@@ -304,9 +304,11 @@ public final class Copy implements Group {
   /** Call it a few times a second. */
   public void tick() {
     if (!isClosed
-        && clock.monotonicMillis() - savedAtMillis >= SAVE_MILLIS
+        && (savedCompleteAtMillis.isEmpty()
+            || clock.monotonicMillis() - savedAtMillis >= SAVE_MILLIS)
         && !completeAtMillis().equals(savedCompleteAtMillis)) {
       save();
+      journal.sync(() -> {});
     }
   }
 

@@ -160,7 +160,13 @@ final class Fencing {
             .map(it -> it.position() - 1)
             .findFirst()
             .orElse(Fence.UNKNOWN);
-    if (position != Fence.UNKNOWN && isMadeAgain(views, old)) {
+    Optional<View> lastOld =
+        views.stream()
+            .map(DeliveredView::view)
+            .takeWhile(view -> !isOfNewEra(view, old))
+            .reduce((_, later) -> later);
+    // A group that comes from its parent's new era has only what that has kept.
+    if (position != Fence.UNKNOWN && lastOld.filter(Split::isBackup).isPresent()) {
       position =
           map.splitOf(old.group())
               .flatMap(split -> fence.group(split.parent()))
@@ -168,18 +174,10 @@ final class Fencing {
               .orElse(position);
     }
     if (position != Fence.UNKNOWN) {
+      // Only a bounded number of views is kept, and one that is gone proves no missed era.
+      long fromEra = lastOld.map(it -> it.lineup().era()).orElse(old.formerEra());
       node.directory()
-          .report(new MapChange.Kept(site.name(), fence.version(), old.group(), position));
+          .report(new MapChange.Kept(site.name(), fence.version(), old.group(), position, fromEra));
     }
-  }
-
-  /** Whether the group comes from its parent's new era, and so has only what that has kept. */
-  private static boolean isMadeAgain(List<DeliveredView> views, Fence.Group old) {
-    return views.stream()
-        .map(DeliveredView::view)
-        .takeWhile(view -> !isOfNewEra(view, old))
-        .reduce((_, later) -> later)
-        .filter(Split::isBackup)
-        .isPresent();
   }
 }

@@ -1,5 +1,6 @@
 package io.viewq.simulator.directory;
 
+import io.viewq.cluster.topology.SplitLineage;
 import io.viewq.cluster.topology.Topology;
 import io.viewq.simulator.check.CheckFailure;
 import io.viewq.simulator.cluster.Cluster;
@@ -21,6 +22,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /**
  * A cluster with the real directory, under probes: what seeded and scripted runs have in common.
@@ -175,19 +177,27 @@ final class DirectoryStory {
     }
   }
 
-  /** Whether an operator has recovered its group without it. */
+  /**
+   * Whether an operator has recovered its group since, or one that has taken its zone from that.
+   */
   private static boolean wasGivenUp(Written task, Topology map) {
-    return map.hasGroup(task.group())
-        && map.group(task.group()).assignment().lineup().era() > task.era();
+    Stream<Integer> heirs =
+        SplitLineage.of(map, map.zones().groupOf(task.zone())).line().stream()
+            .dropWhile(group -> group != task.group());
+    return Stream.concat(Stream.of(task.group()), heirs)
+        .filter(map::hasGroup)
+        .anyMatch(group -> map.group(group).assignment().lineup().era() > task.era());
   }
 
   boolean isServed(Written task) {
     return isServed(task, machines::running);
   }
 
-  /** Leaves out the machines that are cut off. */
-  boolean isServedInReach(Written task) {
-    return isServed(task, machines::inReach);
+  /** Leaves out the machines that are cut off, or that have yet to hear of that map. */
+  boolean isServedSince(long mapVersion, Written task) {
+    return isServed(
+        task,
+        () -> machines.inReach().stream().filter(it -> it.map().version() >= mapVersion).toList());
   }
 
   private boolean isServed(Written task, Supplier<List<RunningNode>> nodes) {

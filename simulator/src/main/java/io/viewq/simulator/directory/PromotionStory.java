@@ -242,8 +242,9 @@ final class PromotionStory {
                         it,
                         /* isServed= */ true,
                         "a task from before the kept position is missing"));
+        boolean mayHaveMissedEra = old.formerEra() > 0 && old.keptTo() == 0;
         all.stream()
-            .filter(it -> it.position() > old.keptTo())
+            .filter(it -> it.position() > old.keptTo() && !mayHaveMissedEra)
             .findFirst()
             .ifPresent(
                 it ->
@@ -307,7 +308,10 @@ final class PromotionStory {
   void require(Enqueued task, boolean isServed, String otherwise) {
     Written sought =
         new Written(task.zone(), task.task(), new NodeId(1), 0, task.group(), task.era(), 0);
-    if (story.isServedInReach(sought) != isServed) {
+    // An old node may serve until it hears of its fence.
+    long lastFence =
+        Fences.of(operator.map(), SITE).stream().mapToLong(Fence::version).max().orElse(0);
+    if (story.isServedSince(lastFence, sought) != isServed) {
       throw new CheckFailure(otherwise, task.toString());
     }
     machines.world.trace().reach(isServed ? "task kept" : "task in the gap");

@@ -5,6 +5,7 @@ import static io.viewq.simulator.directory.PromotionStory.REPLICAS;
 import static io.viewq.simulator.directory.PromotionStory.SITE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.viewq.api.backend.CopyState;
 import io.viewq.cluster.topology.Fence;
 import io.viewq.cluster.topology.Fences;
 import io.viewq.cluster.topology.GroupSplit;
@@ -22,6 +23,7 @@ import io.viewq.simulator.directory.TwoErasChecker.Enqueued;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -257,6 +259,80 @@ final class PromotionScenariosTest {
 
     assertThat(split().stage()).isEqualTo(GroupSplit.Stage.CALLED_OFF);
     story.requireKept(copied);
+  }
+
+  @Test
+  void aCopyThatHasMissedAnEraVouchesForNoPosition() {
+    Fence first = promoteWhileCutOff();
+    story.story.reunite();
+    story.awaitConfirmed(first);
+    List<Node> keepers = story.machinesAt(HOST);
+    keepers.forEach(Node::crash);
+    story.recover(story.promote(SITE).orElseThrow());
+    story.vouch();
+    story.discard();
+    story.eras.forgetEnqueues();
+    awaitEnqueue();
+
+    machines.cutOff(old);
+    keepers.forEach(Node::start);
+    machines.runFor(5_000);
+    Fence last = story.promote(HOST).orElseThrow();
+    story.recover(last);
+
+    story.requireKeptAsTold(last);
+    assertThat(story.latest(last).group(group).orElseThrow().keptTo()).isZero();
+  }
+
+  @Test
+  void entriesThatReachTheCopiesAfterThePromotionIsRecordedCountAsKept() {
+    List<Node> keepers = story.machinesAt(HOST);
+    Stream.concat(old.stream(), keepers.stream()).forEach(it -> it.setCutFromRegistry(true));
+    Fence fence = story.promote(HOST).orElseThrow();
+    awaitEnqueue();
+    Enqueued late = story.enqueuedIn(ZONE, _ -> true).getLast();
+    machines.await("it is copied", 60_000, () -> furthestCopy() >= late.position());
+    machines.cutOff(old);
+    keepers.forEach(it -> it.setCutFromRegistry(false));
+
+    story.recover(fence);
+
+    assertThat(story.latest(fence).group(group).orElseThrow().keptTo())
+        .isGreaterThanOrEqualTo(late.position());
+    story.requireKeptAsTold(fence);
+  }
+
+  @Test
+  void aLaggingCopyDoesNotBeginThePromotedEraAgain() {
+    List<Node> keepers = story.machinesAt(HOST);
+    keepers.getLast().crash();
+    promoteWhileCutOff();
+    long promotedEra = operator.map().group(group).assignment().lineup().era();
+    machines.await(
+        "the new side serves",
+        60_000,
+        () -> !story.enqueuedIn(ZONE, it -> it.era() == promotedEra).isEmpty());
+
+    keepers.subList(0, 2).forEach(Node::wipe);
+    keepers.forEach(Node::start);
+    story.eras.forgetEnqueues();
+    machines.runFor(20_000);
+    assertThat(operator.replicasOf(group)).hasSize(REPLICAS).noneMatch(it -> it.status().serving());
+
+    assertThat(operator.recoverGroup(group)).isTrue();
+    machines.await(
+        "it serves again", 60_000, () -> !story.enqueuedIn(ZONE, it -> it.era() > 0).isEmpty());
+    assertThat(story.enqueuedIn(ZONE, it -> it.era() > 0)).allMatch(it -> it.era() > promotedEra);
+    story.requireKept(copied);
+  }
+
+  private long furthestCopy() {
+    return machines.running().stream()
+        .flatMap(it -> it.host().copies().work().copies().stream())
+        .filter(it -> it.group() == group)
+        .mapToLong(CopyState::position)
+        .max()
+        .orElseThrow();
   }
 
   /** The recovered directory then hears the old side, and nobody who knows of the promotion. */

@@ -154,6 +154,19 @@ final class StandbyScenariosTest {
   }
 
   @Test
+  void aFirstCopyIsStillWholeAfterARestartThatFollowsSoon() {
+    addStandby(10);
+    story.runFor(ofSeconds(1));
+    cutTheUplink();
+    story.reboot(D, E, F);
+    story.start(D, E, F);
+    story.runFor(ofSeconds(2));
+
+    assertThat(HOST).allMatch(node -> standby.stateOf(node, GROUP).orElseThrow().isWhole());
+    story.finish();
+  }
+
+  @Test
   void aLowDiskGivesTheSpoolUpAndTheStandbyCopiesAnew() {
     addStandby(10);
     cutTheUplink();
