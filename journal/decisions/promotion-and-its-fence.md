@@ -70,6 +70,10 @@ A node counts as heard only once the map has all that it knows, so the marks tha
 
 That rule still read the standby from the recovered map. A directory from before the standby, or before its host, cannot know whom to wait for, and a scripted history showed the 410 again. So a site's node now doubts a later era while any node is unheard, or while it keeps a map that the directory lacks. Doubting in every site's group at all times was rejected: after a site is added, a robot's session from the former group looks like a later era, and would get 503 for as long as the uplink is down. The splits keep the narrower rule, since they only wait.
 
+A promotion was also taken back only if the directory knew all its nodes and groups. That had looked like a loss of convenience. But after a keeper was replaced, or a zone split off, the adoption took the promotion's era without its fence, so `resume` needed no word while the old side served. Two scripted histories showed it. The adoption now restores the fence after the nodes and groups, and judges "recovered since" by the map from before. Until then the new side keeps its own map.
+
+The directory's own group has no grants, and neither has a group at level 2, so the real disks can still serve in the era of a paused recovery. By reading, two histories then need those disks to return during the recovery and be lost again, which the assumption about `recover` rules out. It was not reproduced, and is left.
+
 ## Measured
 
 Of the seeds 5000000000 to 5000001499, 1,497 passed, in 406 s on five threads. At over a CPU-second each, the goal of 50,000 was not reached. The three that failed are explained above. With their fixes, they and the first 80 seeds pass. The rest were not run again.
@@ -80,7 +84,7 @@ On nine secure nodes with 100,000 tasks, on a crowded machine, a site was cut of
 
 - A feed's reader that is behind the gap is not told that there was one. Only one that has passed its start gets 410.
 - With three sites, the directory has two replicas left after one is lost. If one of those then loses power, no promotion is granted until the site returns or the directory is recovered.
-- A directory that has forgotten a promotion takes it back only if it knows all its nodes and groups. Otherwise the later era still wins, but the fence is gone, and old data is set aside.
+- If a directory that has forgotten a promotion recovers the group at the old side, that later era wins, and the fence is gone. The operator has then said that the absent nodes are gone.
 - `recover` only points to the standby. It cannot choose between a copy and the site's own disks.
 - A copy that has never caught up counts as a copy. The table then has no time for it.
 

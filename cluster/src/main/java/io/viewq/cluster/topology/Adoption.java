@@ -138,7 +138,23 @@ public final class Adoption {
               member.in(member.takesReplicas() && !wasRemoved ? State.JOINING : State.DRAINING));
     }
     map = withProgress(NodeNumbers.withThoseOf(map, older));
-    return unknown.takesZones() ? awaitingSecondOwners(withSitesAndSplits(map)) : map;
+    map = unknown.takesZones() ? withSitesAndSplits(map) : map;
+    map = new ForgottenFences(map, older, present).restoredIn(map);
+    return unknown.takesZones() ? awaitingSecondOwners(map) : map;
+  }
+
+  /** Whether the directory lacks a promotion that it will take back without an operator's word. */
+  public boolean bringsBackAPromotion() {
+    if (!new ForgottenFences(present, older).isEmpty()) {
+      return true;
+    } else if (older.directoryEra() == present.directoryEra()
+        || unknown.isEmpty()
+        || !isUncontested()) {
+      return false;
+    }
+    Topology adopted = adopted();
+    return present.sites().stream()
+        .anyMatch(it -> !Fences.of(adopted, it.name()).equals(it.fences()));
   }
 
   /**

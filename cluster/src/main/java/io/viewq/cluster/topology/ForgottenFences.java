@@ -9,10 +9,17 @@ import java.util.stream.Stream;
  * The promotions that an older map has, and that a recovered directory has forgotten. Their eras
  * outrank what the directory knows, so they are taken back without an operator's word.
  *
- * <p>If one names nodes or groups that the present map lacks, or a group has been recovered since,
- * it is left out. The later era then still wins, once its sequencer has reported it.
+ * <p>One that names nodes or groups which the present map lacks comes back with their {@link
+ * Adoption}. If a group has been recovered since, it is left out, and the later era wins.
+ *
+ * @param present the directory's map, perhaps with what is being adopted
+ * @param unadopted the directory's map alone, whose eras show what it has recovered
  */
-public record ForgottenFences(Topology present, Topology older) {
+public record ForgottenFences(Topology present, Topology older, Topology unadopted) {
+  public ForgottenFences(Topology present, Topology older) {
+    this(present, older, present);
+  }
+
   public boolean isEmpty() {
     return sites().isEmpty();
   }
@@ -55,6 +62,7 @@ public record ForgottenFences(Topology present, Topology older) {
                 present
                     .site(site.name())
                     .filter(it -> it.hasGrantOf(site) && !it.isRemoved())
+                    .filter(it -> !it.fences().equals(site.fences()))
                     .isPresent())
         .filter(
             site ->
@@ -63,7 +71,8 @@ public record ForgottenFences(Topology present, Topology older) {
         .filter(
             site ->
                 site.fences().getLast().groups().stream()
-                    .allMatch(it -> present.group(it.group()).era() < it.era()))
+                    .filter(it -> unadopted.hasGroup(it.group()))
+                    .allMatch(it -> unadopted.group(it.group()).era() < it.era()))
         .toList();
   }
 

@@ -1,7 +1,6 @@
 package io.viewq.node.directory;
 
 import io.viewq.cluster.topology.Adoption;
-import io.viewq.cluster.topology.ForgottenFences;
 import io.viewq.cluster.topology.Member;
 import io.viewq.cluster.topology.NodeNumbers;
 import io.viewq.cluster.topology.Topology;
@@ -23,7 +22,7 @@ enum MapStanding {
     Adoption adoption = new Adoption(newest, own);
     if (accountsFor(newest, self, own)
         && !adoption.unknown().concern(self)
-        && new ForgottenFences(newest, own).isEmpty()
+        && !adoption.bringsBackAPromotion()
         && newest.level() >= own.level()) {
       return FOLLOWS;
     }

@@ -8,6 +8,7 @@ import io.viewq.cluster.topology.MapChange;
 import io.viewq.cluster.topology.Topology;
 import io.viewq.cluster.topology.UnheardNodes;
 import io.viewq.group.NodeId;
+import io.viewq.protocol.testing.KnownIssue;
 import io.viewq.simulator.cluster.Node;
 import io.viewq.simulator.cluster.RunningNode;
 import io.viewq.simulator.core.Trace;
@@ -190,6 +191,27 @@ final class ForgottenScenariosTest {
 
     assertThat(fenced()).containsExactly(7, 8, 9);
     assertThat(operator.forgotten().keySet()).anyMatch(not(it -> it.directory().isFenced()));
+  }
+
+  @Test
+  @KnownIssue("a node is fenced with all its groups, and its site's groups cannot do without it")
+  void aForgottenMoveFencesTheWholeSiteThatItWentToWhichCanOnlyBeAdopted() {
+    begin(3);
+    Written own = addWest();
+    old = story.copy();
+    settle(operator.move("dock", "west"));
+    forgetAndServe("dock");
+
+    story.reunite();
+
+    // The site's third machine had a seat in the directory, and has lost its disk.
+    assertThat(fenced()).containsExactly(4, 5);
+    assertThat(machines.running())
+        .filteredOn(it -> it.directory().isFenced())
+        .noneMatch(operator::mayDiscard);
+    operator.adopt(history());
+    story.finish();
+    assertThat(story.isServed(own)).isTrue();
   }
 
   @Test

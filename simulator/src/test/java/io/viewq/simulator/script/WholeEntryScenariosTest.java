@@ -7,6 +7,7 @@ import static io.viewq.simulator.script.Scenario.C;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.viewq.group.message.Message;
+import io.viewq.protocol.testing.KnownIssue;
 import io.viewq.protocol.wire.TaskState;
 import io.viewq.simulator.cluster.Interception;
 import io.viewq.simulator.cluster.Programs;
@@ -34,6 +35,22 @@ final class WholeEntryScenariosTest extends SlowLinkStory {
     assertThat(story.sent(packets().of(Message.Submit.class)))
         .filteredOn(SlowLinkStory::isLarge)
         .hasSize(1);
+    story.finish();
+  }
+
+  @Test
+  @KnownIssue("an entry that travels whole has its place in the order before it has arrived")
+  void aSmallWriteWaitsForALargeEntry() {
+    settle();
+    story.limitBandwidth(BYTES_PER_SECOND);
+    story.send(manager.prepare(largeEnqueue()), A);
+    story.runFor(Duration.ofMillis(100));
+
+    var small = story.send(robot.prepare(Verbs.claim()), A);
+    story.runFor(Duration.ofSeconds(2));
+
+    assertThat(small.isAnswered()).isFalse();
+    story.runFor(Duration.ofSeconds(15));
     story.finish();
   }
 

@@ -1,0 +1,78 @@
+package io.viewq.simulator.directory;
+
+import static io.viewq.simulator.directory.PromotionStory.HOST;
+import static io.viewq.simulator.directory.PromotionStory.REPLICAS;
+import static io.viewq.simulator.directory.PromotionStory.SITE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.viewq.cluster.topology.Fence;
+import io.viewq.cluster.topology.Fences;
+import io.viewq.group.NodeId;
+import io.viewq.simulator.cluster.Node;
+import io.viewq.simulator.core.Trace;
+import io.viewq.simulator.core.World;
+import io.viewq.simulator.directory.DirectoryStory.OldCopies;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+/** A recovered directory lacks a promotion, and also a node or group that this names. */
+final class ForgottenPromotionScenariosTest {
+  private static final String ZONE = SITE + "-dock";
+  private static final int PATIENCE_MILLIS = 60_000;
+
+  private final PromotionStory story = new PromotionStory(new World(1, Trace.Printing.NONE), "");
+  private final Operator operator = story.operator;
+  private final Machines machines = story.machines;
+  private final List<Node> old = story.machinesAt(SITE);
+  private final OldCopies before = story.story.copy();
+
+  @Test
+  void itsFenceComesBackWithAGroupThatWasSplitOffBeforeIt() {
+    assertThat(operator.move(ZONE, "") && operator.awaitSettled(PATIENCE_MILLIS)).isTrue();
+
+    forgetAndRequireBack(promote());
+  }
+
+  @Test
+  void itsFenceComesBackWithANodeThatHasReplacedAKeeper() {
+    Fence fence = promote();
+    int group = operator.map().zones().groupOf(ZONE);
+    NodeId keeper = operator.map().replicasOf(group).getFirst();
+    assertThat(operator.replace(keeper)).isTrue();
+    machines.await(
+        "it has moved", PATIENCE_MILLIS, () -> !operator.map().replicasOf(group).contains(keeper));
+
+    forgetAndRequireBack(fence);
+  }
+
+  private Fence promote() {
+    story.addStandby(REPLICAS);
+    assertThat(story.awaitCopied()).isNotEmpty();
+    machines.cutOff(old);
+    machines.runFor(3_000);
+    Fence fence = story.promote(HOST).orElseThrow();
+    story.recover(fence);
+    return fence;
+  }
+
+  private void forgetAndRequireBack(Fence fence) {
+    story.story.forget(before, Set.of());
+    machines.reunite();
+    machines.cutOff(old);
+
+    // Without the fence, a resume would send robots out while the old side does too.
+    for (int poll = 0; poll < 150; poll++) {
+      machines.runFor(100);
+      assertThat(machines.inReach())
+          .filteredOn(it -> it.groups().stream().anyMatch(group -> fence.group(group).isPresent()))
+          .allMatch(it -> Fences.isUnfenced(it.map(), SITE));
+    }
+    assertThat(Fences.isUnfenced(operator.map(), SITE)).isTrue();
+
+    story.story.reunite();
+    story.awaitConfirmed(fence);
+    story.requireKeptAsTold(fence);
+    story.requireGapIsKept(fence);
+  }
+}
