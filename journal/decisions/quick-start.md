@@ -42,6 +42,10 @@ The dynamic archive is a little quicker, but it needs the JDK's own archive for 
 
 The JVM does not check a cache's contents, so the file's name has a checksum of it, the jars, the JDK and the launcher. Cached adapters are turned off: they are machine code, and [crash a JVM on another processor](https://github.com/adoptium/adoptium-support/issues/1507), as an image would meet.
 
+**The lowest priority was not enough.** On five real servers of four cores at 30,000 operations a second, all five began their warm-up a minute after their start, and took 70 to 100 s over it.
+Claims then took 51 ms in the median and 780 at p99, and the longest 2 s. A run without it had 18, 120 and 0.4 s. The first run also had younger code, so not all of that is the warm-up's.
+Started from another login, where the kernel's grouping makes `nice` void, it tipped the cluster into waits of 25 s; at idle priority, of 2 s. So a node now waits for a minute in which its host had cores to spare.
+
 ## Replay before new work
 
 A replica that is not serving yet asked only for leisurely turns. So the busiest group's replay waited behind every group that had finished its own and was working off arrears. A sequencer's turns now go first until it has served once (`Strand.setAhead`).

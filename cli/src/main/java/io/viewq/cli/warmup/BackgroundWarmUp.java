@@ -7,6 +7,7 @@ import java.lang.management.ManagementFactory;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.DoubleSupplier;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -19,7 +20,12 @@ public final class BackgroundWarmUp {
   /** The temporary cluster takes about 2 GiB, which the node must never miss. */
   private static final long LEAST_MEMORY_BYTES = 7L << 30;
 
-  /** It gets only spare cores, and is the first to go if memory runs out all the same. */
+  /** Even at the lowest priority, it made a busy node of four cores six times slower at p99. */
+  private static final int LEAST_IDLE_CORES = 4;
+
+  private static final double LEAST_IDLE_SHARE = 0.75;
+
+  /** It yields to the node, and is the first to go if memory runs out all the same. */
   private static final List<String> HUMBLY =
       List.of("sh", "-c", "echo 1000 >/proc/self/oom_score_adj; exec nice -n 19 \"$@\"", "sh");
 
@@ -34,10 +40,27 @@ public final class BackgroundWarmUp {
     }
   }
 
+  /**
+   * Returns after the first period in which the host had cores to spare.
+   *
+   * @param busyShare of those cores, since it was last asked
+   */
+  static void awaitQuiet(Duration period, int cores, DoubleSupplier busyShare)
+      throws InterruptedException {
+    var _ = busyShare.getAsDouble();
+    while (period.isPositive()) {
+      Thread.sleep(period);
+      double idleShare = 1 - busyShare.getAsDouble();
+      if (idleShare >= LEAST_IDLE_SHARE || idleShare * cores >= LEAST_IDLE_CORES) {
+        return;
+      }
+    }
+  }
+
   private static void run(Duration delay) {
     try {
-      Thread.sleep(delay);
       OperatingSystemMXBean host = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
+      awaitQuiet(delay, host.getAvailableProcessors(), host::getCpuLoad);
       if (host.getTotalMemorySize() < LEAST_MEMORY_BYTES) {
         LOG.info("this node would start sooner after 'viewq warm-up', which needs 2 GiB of memory");
         return;
