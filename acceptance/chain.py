@@ -6,6 +6,7 @@ is a network namespace, so this needs root, `ip` and `/dev/net/tun`. The last si
 
 import argparse
 import contextlib
+import itertools
 import os
 import random
 import re
@@ -23,6 +24,7 @@ from uplinks import Uplinks
 
 VIEWQ = os.environ.get("VIEWQ", str(ROOT / "viewq"))
 MACHINES = str(ROOT / "scripts" / "machines")
+LOST_SITE = str(ROOT / "acceptance" / "lost_site.py")
 OFFICE = "10.0.0.9"
 WINDOWS = {
     "calm": "nothing changes",
@@ -36,6 +38,7 @@ WINDOWS = {
     "kill": "its busiest server is killed",
     "restart": "all its servers are killed, and started again",
     "move": "the zone of --big-zone gets a group of its own",
+    "lost": "the first site with devices is destroyed, and its standby is promoted",
     "back": "the network is whole again",
 }
 
@@ -57,10 +60,12 @@ class Chain:
         self.move: subprocess.Popen[bytes] | None = None
         self._nodes: dict[str, subprocess.Popen[bytes]] = {}
 
-    def found(self, options: list[str]) -> None:
+    def found(self, options: list[str], standby_mbit: int) -> None:
         lines = [f"office {OFFICE}"]
         lines += [f"server {it} r{it[-1]} {name_of(site_of(it))}" for it in self.servers]
         lines += [f"load {it} {site_of(it) + 1} {name_of(site_of(it))}" for it in self.loaders]
+        sites = [name_of(site) for site in range(1, self.sites + 1)]
+        lines += [f"standby {site} {sites[place - 1]}" for place, site in enumerate(sites)]
         hosts = self.results / "hosts"
         hosts.write_text("\n".join(lines) + "\n")
         self.ask(MACHINES, "init", self.cluster, str(hosts), *options)
@@ -73,6 +78,8 @@ class Chain:
             if time.monotonic() > deadline:
                 sys.exit(f"The cluster did not start; see {self.results / OFFICE}/status.txt.")
             time.sleep(1)
+        if standby_mbit:
+            self.ask(MACHINES, "standbys", self.cluster, str(standby_mbit))
         for host in self._machines:
             self.start(host, "watch.log", MACHINES, "watch", self.cluster, host)
 
@@ -147,13 +154,15 @@ def begin(window: str, chain: Chain, victims: dict[str, str]) -> None:
             chain.kill(host)
         case "restart":
             mark(*servers_of(site))
-            for step in (chain.kill, chain.serve):
-                for server in servers_of(site):
-                    step(server)
+            for step, server in itertools.product((chain.kill, chain.serve), servers_of(site)):
+                step(server)
         case "move":
             mark()
             move = ["zone", "move", f"{name_of(site)}-big-1", "--cluster", chain.cluster]
             chain.move = chain.start(OFFICE, "move.txt", VIEWQ, *move)
+        case "lost":
+            mark(",".join(servers_of(site_of(chain.loaders[0]))))
+            destroy_and_promote(chain, site_of(chain.loaders[0]))
         case "back":
             mark()
             chain.uplinks.drops = lambda _source, _target: False
@@ -161,6 +170,14 @@ def begin(window: str, chain: Chain, victims: dict[str, str]) -> None:
             chain.plug(victims["directory"], is_in=True)
         case _:
             mark()
+
+
+def destroy_and_promote(chain: Chain, site: int) -> None:
+    for server in servers_of(site):
+        chain.plug(server, is_in=False)
+        chain.kill(server)
+    promote = ["standby", "promote", name_of(site), "--yes", "--cluster", chain.cluster]
+    chain.start(OFFICE, "promote.txt", VIEWQ, *promote)
 
 
 def is_lost(window: str, is_outbound: bool) -> bool:
@@ -191,8 +208,16 @@ def fleets(chain: Chain, options: argparse.Namespace) -> list[tuple[str, str, li
     return benches
 
 
+def mark_tasks(chain: Chain, zones: int) -> subprocess.Popen[bytes]:
+    site = site_of(chain.loaders[0])
+    nodes = ",".join(f"{server}:7400" for server in servers_of(site))
+    names = [f"{name_of(site)}-marked-{number}" for number in range(zones)]
+    command = [sys.executable, LOST_SITE, chain.cluster, nodes, *names]
+    return chain.start(chain.loaders[0], "lost.txt", *command)
+
+
 def rehearse(chain: Chain, options: argparse.Namespace) -> None:
-    chain.found(options.init.split())
+    chain.found(options.init.split(), options.standby_mbit)
     brief = ["--warmup", "1ms", "--duration", "1s"]
     loading = [
         chain.start(host, f"backlog-of-{name}.json", *command, *brief)
@@ -210,8 +235,13 @@ def rehearse(chain: Chain, options: argparse.Namespace) -> None:
         chain.start(host, f"{name}.json", *command, *measure.split())
         for host, name, command in fleets(chain, options)
     ]
+    office_length = length
+    if "lost" in options.windows:
+        # The checks of head office and of that site's fleet allow no loss, so they take no part.
+        office_length = options.period * (options.windows.index("lost") - 1)
+        benches[0] = mark_tasks(chain, options.zones)
     office = f"bench --scenario {options.office} --zones {options.zones} --payload 40"
-    office += f" --rate {options.rate // 10} --duration {options.lead + length}s --cluster"
+    office += f" --rate {options.rate // 10} --duration {options.lead + office_length}s --cluster"
     benches.append(chain.start(OFFICE, "office.txt", VIEWQ, *office.split(), chain.cluster))
     time.sleep(options.lead / 2)
     chain.start(OFFICE, "before", MACHINES, "views", chain.cluster).wait()
@@ -248,6 +278,7 @@ def main() -> int:
         ("lead", 30, "seconds for the devices to connect and warm up"),
         ("period", 20, "seconds of each window"),
         ("init", "--groups 4 --site-groups 4", "options of viewq init"),
+        ("standby-mbit", 0, "what each site's standby may pull; 0 for no standbys"),
         ("office", "head-office", "its scenario"),
         ("big-zone", "", "options of a further bench, with one zone in the largest site"),
     ]:
@@ -256,6 +287,8 @@ def main() -> int:
     options = parser.parse_args()
     if options.results.exists():
         parser.error(f"{options.results} exists; name a new directory")
+    if "lost" in options.windows and not options.standby_mbit:
+        parser.error("the window 'lost' needs --standby-mbit")
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     with contextlib.ExitStack() as stack:
         chain = Chain(stack, options.sites, options.loaded, options.results.resolve())

@@ -1,12 +1,14 @@
-"""`scripts/machines judge` tells the takeovers that a fault explains from the others."""
+"""The judges of a run on many machines can fail: that of takeovers, and that of a lost site."""
 
 import json
+import os
 import subprocess
 import tempfile
 import unittest
 from pathlib import Path
 
 from cluster import ROOT
+from lost_site import Loss, judge
 
 FOUNDED = [("n1", "founded")]
 
@@ -20,12 +22,13 @@ def replicas(history: list[tuple[str, str]]) -> str:
     return "\n".join(json.dumps({"host": f"h{n}", "node": f"n{n}", **common}) for n in (1, 2, 3))
 
 
-def complaint(after: str, *sides: str) -> str:
+def complaint(after: str, *sides: str, lost: str = "") -> str:
     with tempfile.TemporaryDirectory() as directory:
         Path(directory, "before").write_text(replicas(FOUNDED))
         Path(directory, "after").write_text(after)
         command = [str(ROOT / "scripts" / "machines"), "judge", "before", "after", *sides]
-        judged = subprocess.run(command, cwd=directory, capture_output=True, text=True)
+        env = {**os.environ, "LOST": lost}
+        judged = subprocess.run(command, cwd=directory, env=env, capture_output=True, text=True)
     assert judged.returncode == bool(judged.stderr), judged
     return judged.stderr
 
@@ -43,3 +46,16 @@ class JudgeTest(unittest.TestCase):
 
     def test_a_group_that_no_node_reports_does_not_pass(self) -> None:
         self.assertIn("Without a whole history: [7]", complaint(""))
+        self.assertIn("Without a whole history: [7]", complaint("", lost="h1,h2"))
+        self.assertEqual(complaint("", lost="h1,h2,h3"), "")
+
+
+class LostSiteTest(unittest.TestCase):
+    def test_only_the_last_two_seconds_may_be_missing_and_only_two_minutes_unreadable(self) -> None:
+        def passes(kept: str, read_at: float = 60) -> bool:
+            return judge([Loss({"a": 1, "b": 3, "c": 4, "d": 5}, set(kept), read_at)])[1]
+
+        self.assertTrue(passes("a"))
+        self.assertFalse(passes(""))
+        self.assertFalse(passes("ad"))
+        self.assertFalse(passes("abcd", read_at=126))
