@@ -41,6 +41,9 @@ The probes ride in writes that a busy node makes anyway, and stop while it rests
 - **Excusing only the lag until a large message has arrived.** What had queued behind it made the lag grow on. A second reader found that, by letting the old scenarios begin after the 5 s in which nobody is judged.
 - **Comparing a busy link's lossy ticks with a quiet one's.** At 1% loss on all links, the one busy sequencer had far more, and its group moved three times in 70 s. A witness's share of the last 5 s is now scaled to the suspect's packets.
   A loss that begins everywhere at once can still cost one takeover, since a quiet link has yet to show it.
+- **The same least limits at any distance.** With sound links of 80 ms, a sequencer moved one to three times in 100 s. Single links stood still for a round trip every 10 s, which is how often BBR shrinks its window, and with CUBIC none did.
+  Heartbeats now go by Reno. Data keeps the machine's choice, which may matter for a snapshot on a lossy link. A peer may also be silent for one round trip more, and lag by three more, which is what a takeover would take.
+- **A pause that held against any second verdict.** A successor that had led well for 4 s and then lost packets stayed for 5 and 34 s. One whose trouble begins over 2 s after the first verdict is now blamed too, and the longer pause follows that.
 - **Deleting the search's turn of 300 ms.** Verdicts by heartbeats still come up to 100 ms apart, so the wrong successor won in some seeds. It stays for those, and a bad link has the turn of 50 ms.
 - **Passing the majority's verdict on in the slow node's heartbeats,** in its place. It came about 56 ms late.
 - **Reproducing a lack of CPU with five nodes on three busy cores.** Waits reached a minute, but neither build had a takeover, since the scheduler favours the detector's sleeping thread. Only stalls of the whole process do it.

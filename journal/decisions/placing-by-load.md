@@ -35,6 +35,28 @@ Nothing else moved, and all 1,348,200 answers were right. The gain in CPU or in 
 
 - With 64 equal groups on 40 nodes, successors were changed, since some nodes have two groups and others one. That gained little, so groups of about equal load are now left alone.
 
+## What a version costs devices
+
+On [500 machines](../measurements/a-thousand-machines.md#a-new-map-delays-devices) each version delayed devices, and every move of a role makes two. The nodes' logs and the sites' waits in each 100 ms narrow the cause down:
+
+| the last version | seconds | the middle site's longest wait, ms |
+|---|---|---|
+| Before it | 148.4 to 149.2 | 97 to 152 |
+| Nine tenths of the nodes get it | 149.3 to 149.6 | 162, 235, 263 and 214 |
+| After it | 149.7 to 150.5 | Falls from 200 to 148 |
+
+- **Not the clients.** They learn of a version at their next ping, over seconds, and the delay came within 100 ms of the nodes' getting it.
+- **Not discarded code.** This was the run's eightieth version, and cost as much as the three before it.
+- **Probably not the CPU.** The servers were 62% busy in that second as before it, and round trips hardly rose. In the next two they were at 66 and 69%.
+- **Probably the disk.** Each node replaced two files, with four syncs, on the file system of its log. A majority hides one slow replica, but not all five at once. Those machines also shared their hosts' disks.
+
+That is an inference: one machine's disk is too quick to show it, and its other work too noisy.
+
+A version that only moves roles now leaves the seed alone, which is there to say where groups are. Each node saves it at a moment of its own (`SaveDelay`): within a second if one of its groups has changed, and else within ten, with all the versions of that time in one write.
+A node still acts only on a saved map, so the delay is no different from a slow disk. For that run's 30 versions in 10 s, a node that they did not concern would make about 6 syncs and not 120. The gain in waits has not been measured.
+
+Nodes that started together still give roles away in step. That stays, since their changes then share versions. Moves of replicas, revocations and the rest are saved at once, as before.
+
 ## Limits
 
 - Only roles move. A node whose replicas are all busy applies as much as before; that needs a zone's move or more nodes.

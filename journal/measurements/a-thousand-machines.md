@@ -78,7 +78,7 @@ Those were the ticks at which busy nodes [give roles away](../decisions/placing-
 | 133 to 142 | None, but about 70 handovers | 180 to 280 | | |
 | 149 to 151 | One | 256 to 324 | Up to 69% | Unchanged |
 
-Handovers alone cost little, and the machines did not stand still, so the delay arises in nodes or clients. **Its cause is not known.** The suspects:
+Handovers alone cost little, and the machines did not stand still, so the delay arises in nodes or clients. These were the suspects, and [a closer look](../decisions/placing-by-load.md#what-a-version-costs-devices) points to the first:
 
 - All five replicas save the map and its seed at the same moment, with syncs on the log's disk.
 - Each client fetches its part anew, and a client's thread in the node builds the map for that.

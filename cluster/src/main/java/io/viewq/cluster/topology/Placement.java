@@ -9,6 +9,7 @@ import io.viewq.group.Lineup;
 import io.viewq.group.NodeId;
 import io.viewq.group.Wish;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -121,6 +122,21 @@ public record Placement(
 
   private Stream<List<NodeId>> futureRosters() {
     return Stream.of(wish(), target).filter(roster -> !replicas().containsAll(roster));
+  }
+
+  /** Whether the two differ at most in which of the same nodes should lead. */
+  public boolean differsOnlyInRoles(Placement other) {
+    return founded == other.founded
+        && Objects.equals(grant, other.grant)
+        && secondOwners.equals(other.secondOwners)
+        && leastEra == other.leastEra
+        && assignment.lineup().era() == other.assignment.lineup().era()
+        && Stream.of(this, other).allMatch(it -> it.staysOn(target));
+  }
+
+  private boolean staysOn(List<NodeId> nodes) {
+    return Stream.of(assignment.nodes(), replicas(), wish(), target)
+        .allMatch(list -> list.containsAll(nodes) && nodes.containsAll(list));
   }
 
   /** Whether it has ever been asked to take a step. */

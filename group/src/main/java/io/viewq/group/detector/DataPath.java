@@ -49,6 +49,10 @@ final class DataPath {
     roundTrips.add(-millis, now);
   }
 
+  long distanceMillis(long now) {
+    return -roundTrips.get(now);
+  }
+
   /** Takes a tick's reading, and returns the peak of a lag that has just ended, or else 0. */
   long sample(Reading reading, long silenceMillis, long now, long stepMillis) {
     int packets = reading.packets() - last.packets();
@@ -66,7 +70,7 @@ final class DataPath {
 
     long waitedMillis = (long) reading.unansweredProbes() * FailureDetector.TICK_MILLIS;
     long formerMillis = lagMillis;
-    lagMillis = Math.max(0, waitedMillis + roundTrips.get(now));
+    lagMillis = Math.max(0, waitedMillis - distanceMillis(now));
     // What has queued behind a large message has yet to pass when that has.
     isBehindBulk = reading.bulk() != Bulk.NONE || (isBehindBulk && lagMillis > formerMillis);
     bulkLagMillis = isBehindBulk ? lagMillis : Math.min(lagMillis, bulkLagMillis);

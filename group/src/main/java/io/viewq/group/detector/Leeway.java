@@ -17,4 +17,19 @@ record Leeway(long silenceMillis, long delayMillis, long lagMillis, double lossy
    * journal/decisions/starved-nodes.md.
    */
   static final Leeway STARVED = new Leeway(100, 60, 300, 15);
+
+  /** A takeover takes about so many round trips, so a shorter lag is better waited out. */
+  private static final int TAKEOVER_ROUND_TRIPS = 3;
+
+  /**
+   * Returns it for a peer at that distance. TCP may hold a sound link still for a round trip, as
+   * BBR does every ten seconds.
+   */
+  Leeway atDistance(long roundTripMillis) {
+    return new Leeway(
+        silenceMillis + roundTripMillis,
+        delayMillis,
+        lagMillis + TAKEOVER_ROUND_TRIPS * roundTripMillis,
+        lossyTicks);
+  }
 }

@@ -100,8 +100,7 @@ final class Paces {
   void judge(List<PeerHealth> trusted) {
     long limitMillis = limitMillis(trusted);
     paths.judge(trusted, listenedMillis);
-    if (StallJudge.judge(
-        trusted, ownPauses.get(listenedMillis), LEAST_LIMIT_MILLIS, listenedMillis)) {
+    if (StallJudge.judge(trusted, ownPauses.get(listenedMillis), listenedMillis)) {
       // Those silences were one node's, and no reason to wait longer for the others.
       toleratedUntil = 0;
       tolerance.reset();
@@ -112,7 +111,8 @@ final class Paces {
     }
     for (PeerHealth peer : trusted) {
       if (peer.isSettled(listenedMillis)
-          && peer.silenceMillis() > Math.max(limitMillis, peer.leeway().silenceMillis())
+          && peer.silenceMillis()
+              > Math.max(limitMillis, peer.leeway(listenedMillis).silenceMillis())
           && hasWitnesses(peer, trusted)) {
         peer.markLate();
       }
@@ -176,6 +176,7 @@ final class Paces {
       return false;
     }
     double delayMillis = peer.delayMillis() - peer.path().sliceDelayMillis(listenedMillis);
+    long excessMillis = peer.leeway(listenedMillis).delayMillis();
     int compared = 0;
     int quicker = 0;
     for (PeerHealth other : trusted) {
@@ -183,7 +184,7 @@ final class Paces {
         continue;
       }
       compared++;
-      if (delayMillis > 2 * other.delayMillis() + peer.leeway().delayMillis()) {
+      if (delayMillis > 2 * other.delayMillis() + excessMillis) {
         quicker++;
       } else if (!other.equals(peer) && !(isFarFromAll(peer) && isFarFromAll(other))) {
         return false;

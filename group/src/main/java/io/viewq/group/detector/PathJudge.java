@@ -10,6 +10,11 @@ import org.jspecify.annotations.Nullable;
  * nobody. See journal/decisions/judging-paths.md.
  */
 final class PathJudge {
+  /**
+   * Trouble that follows the roles shows itself within this time. Later it may be another fault.
+   */
+  private static final long FOLLOWS_WITHIN_MILLIS = 2_000;
+
   private final StallHabit lagHabit = new StallHabit(Leeway.USUAL.lagMillis());
 
   /**
@@ -19,6 +24,7 @@ final class PathJudge {
   private final BackOff pause = new BackOff(10_000, 640_000);
 
   private @Nullable PeerHealth lastSlow;
+  private long blamedAt;
   private long pausedUntil;
   private boolean hasProlongedPause;
 
@@ -53,11 +59,12 @@ final class PathJudge {
         othersLossyTicks = Math.max(othersLossyTicks, other.path().lossyTicksBeside(peer.path()));
       }
     }
+    Leeway leeway = peer.leeway(now);
     boolean lags =
         peer.path().unexcusedLagMillis()
-            > Math.max(limitMillis, peer.leeway().lagMillis() + 2 * othersLagMillis);
+            > Math.max(limitMillis, leeway.lagMillis() + 2 * othersLagMillis);
     boolean isLossy =
-        peer.path().lossyTicks() > peer.leeway().lossyTicks() + 3 * othersLossyTicks
+        peer.path().lossyTicks() > leeway.lossyTicks() + 3 * othersLossyTicks
             && peer.path().hasLatelyLagged(now);
     return hasWitness && (lags || isLossy);
   }
@@ -78,9 +85,13 @@ final class PathJudge {
     } else if (now >= pausedUntil || lastSlow == null || sharesPath(peer, lastSlow)) {
       peer.markBadLink(now);
       lastSlow = peer;
+      blamedAt = now;
       pausedUntil = now + pause.millis(now);
       hasProlongedPause = false;
     } else if (!hasProlongedPause && !lastSlow.wasLatelyExcessive(now)) {
+      if (now - blamedAt > FOLLOWS_WITHIN_MILLIS) {
+        peer.markBadLink(now);
+      }
       hasProlongedPause = true;
       pause.prolong(now);
       pausedUntil = now + pause.millis(now);

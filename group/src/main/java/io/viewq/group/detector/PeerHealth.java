@@ -203,8 +203,8 @@ final class PeerHealth {
     leeway = due;
   }
 
-  Leeway leeway() {
-    return leeway;
+  Leeway leeway(long now) {
+    return leeway.atDistance(path.distanceMillis(now));
   }
 
   LinkReport report() {

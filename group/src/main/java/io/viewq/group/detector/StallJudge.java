@@ -14,12 +14,13 @@ final class StallJudge {
    * Returns whether it has found a peer slow that was not.
    *
    * @param ownMillis the longest recent pause of this node's own
-   * @param harmlessMillis the longest stall that means nothing
    */
-  static boolean judge(List<PeerHealth> trusted, long ownMillis, long harmlessMillis, long now) {
+  static boolean judge(List<PeerHealth> trusted, long ownMillis, long now) {
     boolean hasFound = false;
     for (PeerHealth peer : trusted) {
       long millis = peer.takeRepeatedStallMillis();
+      long harmlessMillis =
+          Leeway.USUAL.atDistance(peer.path().distanceMillis(now)).silenceMillis();
       if (millis > harmlessMillis && areMostSteadier(trusted, peer, ownMillis, millis / 2, now)) {
         hasFound |= !peer.isSlow();
         peer.markStalling(now);

@@ -66,6 +66,7 @@ public final class Directory implements MapSource {
   private final NodeId self;
   private final ClusterConfig cluster;
   private final MapCache cache;
+  private final SaveDelay saveDelay;
   private final NodeDisk storage;
   private final Clock clock;
   private final Pauses pauses;
@@ -107,6 +108,7 @@ public final class Directory implements MapSource {
     this.self = node.self();
     this.cluster = node.cluster();
     this.cache = cache;
+    this.saveDelay = new SaveDelay(self, clock, randomSeed);
     this.storage = storage;
     this.clock = clock;
     this.pauses = new Pauses(clock);
@@ -392,7 +394,8 @@ public final class Directory implements MapSource {
     if (office != null) {
       office.step();
     }
-    if (cache.save()) {
+    if (!(cache.isAllKnown() && saveDelay.holdsBack(map())) && cache.save()) {
+      saveDelay.noteSaved(map());
       saved.accept(map());
       inquiries.follow(map());
       // Not sooner, so that a node that is removed has been told.

@@ -424,7 +424,7 @@ public final class MapCache implements Supplier<Topology> {
     return seeded.level() != map.level()
         || !seeded.revoked().equals(map.revoked())
         || ((seeded.isPublished() || map.differsFromFirst())
-            && !(seeded.groups().equals(map.groups()) && seeded.nodes().equals(map.nodes())));
+            && !(SaveDelay.differOnlyInRoles(seeded, map) && seeded.nodes().equals(map.nodes())));
   }
 
   private static Optional<Topology> read(WholeFile file) throws IOException {

@@ -130,6 +130,10 @@ public final class PeerLink {
     checks = loop.atNextMultiple(CHECK_MILLIS, check);
     channel.config().setWriteBufferWaterMark(ROOM);
     setOption(TcpOptions.RTO_MIN_MICROS, TcpOptions.LEAST_RTO_MICROS);
+    if (theirs.purpose() == Purpose.HEARTBEAT) {
+      // Every ten seconds BBR allows only four packets in flight, which would look like a silence.
+      setOption(TcpOptions.RENO_CONGESTION, TcpOptions.reno());
+    }
     channel.pipeline().addLast(new Reader());
     var _ = channel.closeFuture().addListener(_ -> loop.execute(this::ended));
   }
@@ -257,7 +261,7 @@ public final class PeerLink {
     setOption(EpollChannelOption.TCP_USER_TIMEOUT, theirs.purpose().silenceMillis);
   }
 
-  private void setOption(ChannelOption<Integer> option, int value) {
+  private <T> void setOption(ChannelOption<T> option, T value) {
     try {
       channel.config().setOption(option, value);
     } catch (ChannelException e) {

@@ -18,19 +18,13 @@ final class UplinkOptions {
 
   private static final int SOL_SOCKET = 1;
   private static final int SO_MAX_PACING_RATE = 47;
-  private static final int IPPROTO_TCP = 6;
-  private static final int TCP_CONGESTION = 13;
   private static final byte[] BBR = "bbr".getBytes(US_ASCII);
 
-  private static final byte[] RENO = "reno".getBytes(US_ASCII);
-
-  private static final ChannelOption<ByteBuffer> PASSING_CONGESTION =
-      new RawUnixChannelOption(
-          "viewq.TCP_CONGESTION_RENO", IPPROTO_TCP, TCP_CONGESTION, RENO.length);
   private static final ChannelOption<Integer> PACING_RATE =
       new IntegerUnixChannelOption("SO_MAX_PACING_RATE", SOL_SOCKET, SO_MAX_PACING_RATE);
   private static final ChannelOption<ByteBuffer> CONGESTION =
-      new RawUnixChannelOption("TCP_CONGESTION", IPPROTO_TCP, TCP_CONGESTION, BBR.length);
+      new RawUnixChannelOption(
+          "TCP_CONGESTION", TcpOptions.IPPROTO_TCP, TcpOptions.TCP_CONGESTION, BBR.length);
 
   private static final AtomicBoolean HAS_WARNED = new AtomicBoolean();
 
@@ -42,8 +36,8 @@ final class UplinkOptions {
       channel.config().setOption(PACING_RATE, Math.clamp(bytesPerSecond, 1, Integer.MAX_VALUE));
       channel.config().setOption(CONGESTION, ByteBuffer.wrap(BBR));
       if (forgetsRate) {
-        // The kernel starts an algorithm anew only if it follows another. Reno is always allowed.
-        channel.config().setOption(PASSING_CONGESTION, ByteBuffer.wrap(RENO));
+        // The kernel starts an algorithm anew only if it follows another.
+        channel.config().setOption(TcpOptions.RENO_CONGESTION, TcpOptions.reno());
         channel.config().setOption(CONGESTION, ByteBuffer.wrap(BBR));
       }
     } catch (ChannelException e) {

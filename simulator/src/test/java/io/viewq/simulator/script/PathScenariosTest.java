@@ -113,6 +113,38 @@ final class PathScenariosTest extends DeviceStory {
   }
 
   @Test
+  void soIsItsSuccessorIfThatHadLedWell() {
+    losePacketsOf(A, 0.15);
+    work(ofSeconds(1));
+    losePacketsOf(A, 0);
+    work(ofSeconds(4));
+    NodeId successor = story.sequencer().orElseThrow();
+    assertThat(successor).isNotEqualTo(A);
+
+    losePacketsOf(successor, 0.15);
+    work(ofMillis(500));
+
+    assertThat(story.sequencer()).get().isNotEqualTo(successor);
+    losePacketsOf(successor, 0);
+  }
+
+  @Test
+  void aDistantSequencerMayBeSilentForARoundTripMore() {
+    story.cluster().network().lengthen(ofMillis(80));
+    work(ofSeconds(60));
+    long before = causes().size();
+
+    for (int i = 0; i < 3; i++) {
+      story.node(story.sequencer().orElseThrow()).setPaused(true);
+      story.runFor(ofMillis(80));
+      Stream.of(ALL).forEach(node -> story.node(node).setPaused(false));
+      work(ofSeconds(11));
+    }
+
+    assertThat(causes()).hasSize((int) before);
+  }
+
+  @Test
   void aNetworkThatLosesPacketsEverywhereChangesNothing() {
     Stream.of(ALL).forEach(node -> losePacketsOf(node, 0.02));
     work(ofSeconds(30));
