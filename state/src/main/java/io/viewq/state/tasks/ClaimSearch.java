@@ -211,6 +211,7 @@ final class ClaimSearch {
         walk.from = offer.rank().next();
         continue;
       }
+      tables.runs().takeOutIfJoint(queue, offer);
       queue.readAhead.reach(offer, queue, tables);
       Task task = tables.live().get(notice == null ? offer : notice);
       Locks.Lock lock = task.lock == null ? null : tables.locks().of(task);

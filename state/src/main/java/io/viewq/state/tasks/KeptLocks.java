@@ -133,7 +133,7 @@ record KeptLocks(Tables tables, long nowMillis) {
   /** Not if it waits far back for some lock, or for one that only a person can free. */
   private boolean willGetItsLocks(IndexEntry wanting) {
     tables.room().make();
-    Task task = tables.live().get(wanting);
+    Task task = Linked.row(tables.find(wanting.target()), wanting.target());
     for (Lock lock : tables.locks().allOf(task)) {
       tables.budget().spendOnTask();
       if (lock.isFull()

@@ -202,6 +202,11 @@ final class Keys {
     return Key.tagged(0x26).number(queue).build();
   }
 
+  /** The same, for its joint runs. */
+  static Key jointRunsOf(long queue) {
+    return Key.tagged(0x27).number(queue).build();
+  }
+
   /** A queue's {@link ImportLabels}. */
   static Key labelsOf(long queue) {
     return Key.tagged(0x28).number(queue).build();

@@ -50,6 +50,9 @@ final class Lifecycle {
     tables.live().attach(task, arrival.payload());
     if (!indexing.tryRunForNew(task, arrival.lockUnusedAtTicket(), arrival.isInBulk())) {
       indexing.place(task, nowMillis);
+      if (indexing.tryJointRun(task, arrival.isInBulk())) {
+        return;
+      }
       long rows = tables.live().count();
       long among =
           arrival.isInBulk() ? rows : Math.min(rows, tables.queues().of(task).count(task.state));

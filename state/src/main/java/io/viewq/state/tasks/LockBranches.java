@@ -37,6 +37,7 @@ final class LockBranches {
   private final LiveTasks live;
   private final Queues queues;
   private final Offers offers;
+  private final Runs runs;
 
   LockBranches(
       Locks locks,
@@ -49,6 +50,7 @@ final class LockBranches {
     this.locks = locks;
     this.parked = room.cache().countedRows(Table.ROWS, new NumberCodec(), Keys.BRANCH_CENSUS);
     this.ledger = room.ledger();
+    this.runs = room.runs();
     this.budget = budget;
     this.indexes = indexes;
     this.live = live;
@@ -117,10 +119,12 @@ final class LockBranches {
     budget.spendLane();
     unpark(lock, branch);
     IndexEntry first = Linked.row(indexes.first(branch), branch);
+    TaskQueue queue = queues.numbered(lock.zone, branch.fields().number());
+    runs.takeOutIfJoint(queue, first);
     Task task = live.get(first);
     TaskLocks filing = Invariant.present(task.locks);
     int depth = filing.depthOf(filing.names.indexOf(lock.name));
-    replace(queues.of(task), task, depth - 1, null, first);
+    replace(queue, task, depth - 1, null, first);
   }
 
   boolean isParked(Key branch) {

@@ -2,15 +2,17 @@ package io.viewq.state.tasks;
 
 import io.viewq.rows.Key;
 import io.viewq.rows.Name;
+import io.viewq.rows.RowCache;
 import io.viewq.rows.RowCodec;
 import io.viewq.rows.RowReader;
 import io.viewq.rows.RowWriter;
+import io.viewq.rows.Rows;
 import io.viewq.rows.Slot;
+import io.viewq.rows.Table;
 import org.jspecify.annotations.Nullable;
 
 /** A lock's row. A lock has none while all of this is at its default, as nearly all are. */
 final class LockRow extends Slot {
-  static final RowCodec<LockRow> CODEC = new Codec();
   static final int DEFAULT_CAPACITY = 1;
 
   int capacity = DEFAULT_CAPACITY;
@@ -49,6 +51,29 @@ final class LockRow extends Slot {
 
   LockRow(Key key) {
     super(key);
+  }
+
+  static Rows<LockRow> rowsIn(RowCache cache) {
+    return cache
+        .countedRows(Table.ROWS, new Codec(), Keys.HOLDER_CENSUS)
+        .carriedUnder(Keys.CARRIED_HOLDERS);
+  }
+
+  /** Makes the row that a joint run has stood for. */
+  static LockRow wantedOnlyBy(Key key, TaskQueue queue, Task task) {
+    LockRow row = new LockRow(key);
+    row.wanting = 1;
+    row.loneWanting = new IndexEntry(task.claimRank().inQueue(queue.number), task.key);
+    return row;
+  }
+
+  /** Whether {@link #wantedOnlyBy} could make it again. */
+  boolean isOnlyWantedByOne() {
+    return loneWanting != null
+        && held == 0
+        && capacity == DEFAULT_CAPACITY
+        && keptAlarm == null
+        && !mayHaveParked;
   }
 
   boolean isFull() {

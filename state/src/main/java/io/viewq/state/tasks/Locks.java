@@ -58,6 +58,7 @@ final class Locks {
 
   Locks(
       HeapRoom room,
+      Rows<LockRow> rows,
       Indexes indexes,
       LiveTasks live,
       Queues queues,
@@ -66,10 +67,7 @@ final class Locks {
       EntryBudget budget) {
     RowCache cache = room.cache();
     this.room = room;
-    this.rows =
-        cache
-            .countedRows(Table.ROWS, LockRow.CODEC, Keys.HOLDER_CENSUS)
-            .carriedUnder(Keys.CARRIED_HOLDERS);
+    this.rows = rows;
     this.noticeTimes = cache.countedRows(Table.ROWS, new NumberCodec(), Keys.NOTICE_CENSUS);
     this.reopening = new ReopeningLocks(cache, indexes);
     this.urgency = new LockUrgency(room, indexes, queues, budget);
@@ -132,6 +130,26 @@ final class Locks {
         : allOf(task).stream()
             .sorted(Comparator.comparingInt(it -> several.depthOf(several.names.indexOf(it.name))))
             .toList();
+  }
+
+  /**
+   * Finds a lock that a waiting task with several has to itself, and is not filed under. It deletes
+   * that lock's row, so the task must go into a joint run next.
+   */
+  @Nullable Name dropRowOfOwnLock(Task task) {
+    TaskLocks filing = Invariant.present(task.locks);
+    List<Lock> all = allOf(task);
+    for (int place = 0; place < all.size(); place++) {
+      Lock lock = all.get(place);
+      if (filing.depthOf(place) == filing.pathLength()
+          && Linked.row(rows.get(lock.key), lock.key).isOnlyWantedByOne()
+          && indexes.isEmpty(lock.lanes)
+          && !reopening.contains(lock.zone, lock.name)) {
+        rows.discard(lock.key);
+        return lock.name;
+      }
+    }
+    return null;
   }
 
   /** Frees the places of a task whose claim has ended. It {@linkplain HeapRoom#make makes room}. */

@@ -167,8 +167,8 @@ final class NameSearch {
   }
 
   /**
-   * A lock's waiting tasks are either all in its lanes or all in one run, but for some of those
-   * that need others too. These follow, and then the blocked ones.
+   * A lock's waiting tasks are either all in its lanes or all in one run, but for those that need
+   * others too. These follow, and then the blocked ones.
    */
   private List<TaskInfo> waitingFor(String zone, String lock) {
     int most = Math.min(MOST_WAITING, limit);
@@ -186,8 +186,7 @@ final class NameSearch {
         .named(Name.of(zone), Name.of(lock))
         .listWanting(Rank.LOWEST, Long.MAX_VALUE, most)
         .stream()
-        .map(entry -> describe(tables.live().peek(entry)))
-        .filter(task -> !inLanes.contains(task))
+        .map(entry -> describe(Linked.row(tables.peek(entry.target()), entry.target())))
         .limit(most - found.size())
         .forEach(found::add);
     found.addAll(firstIn(Keys.blockedWith(Name.of(zone), Name.of(lock)), most - found.size()));

@@ -49,7 +49,7 @@ final class Offers {
 
   /** Offers a task that {@link Runs#add} takes. */
   void offerInRun(TaskQueue queue, Task task) {
-    runs.add(queue, task);
+    runs.add(queue, task, task.lock);
     count(queue, task.dueMillis);
   }
 

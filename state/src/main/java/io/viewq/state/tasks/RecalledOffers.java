@@ -226,7 +226,7 @@ record RecalledOffers(
    */
   private boolean isRecalled(IndexEntry offer) {
     tables.room().make();
-    Task task = tables.live().get(offer);
+    Task task = Linked.row(tables.find(offer.target()), offer.target());
     return tables.bulk().has(it -> it.isRecall() && it.isPending(task))
         || tables.states().isCancelledByRecall(task);
   }

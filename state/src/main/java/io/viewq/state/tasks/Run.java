@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
  * under its own key. It stays in its stored form, since most of the time only one of its tasks is
  * wanted.
  *
- * <p>Each task has a <em>slot</em>, and a set of slots is a long with a bit for each.
+ * <p>Each task has a <em>slot</em>, and a set of slots is a long with a bit for each. A slot names
+ * the task's lock, or in a {@linkplain Runs joint run} the one that no other task has.
  */
 final class Run extends Slot {
   static final RowCodec<Run> CODEC = new Codec();
@@ -49,6 +50,7 @@ final class Run extends Slot {
   final long number;
   final Name zone;
   final Name queue;
+  final boolean isJoint;
 
   /** Where it stands among its queue's runs. None of its tasks ranks lower. */
   final Rank start;
@@ -88,7 +90,9 @@ final class Run extends Slot {
     this.number = key.fields().number();
     this.stored = RowWriter.after(bytes);
     RowReader in = new RowReader(bytes);
-    zone = in.name();
+    Name first = in.name();
+    isJoint = first.length() == 0; // No zone has that name.
+    zone = isJoint ? in.name() : first;
     queue = in.name();
     start = new Rank(0, in.signed(), in.unsigned(), in.unsigned());
     indexedLength = bytes.length - in.remaining();
@@ -98,20 +102,24 @@ final class Run extends Slot {
     lastTicket = ofPrevious(size, TICKET, start.ticket());
   }
 
-  /** Makes an empty run for the queue of that task. */
+  /** Makes an empty run for the queue of that task, and a joint one if that has several locks. */
   static Run empty(Key key, Task like, Rank start) {
-    RowWriter out = new RowWriter().name(like.zone).name(like.queue).signed(start.value());
+    RowWriter out = like.hasSeveralLocks() ? new RowWriter().name(Name.EMPTY) : new RowWriter();
+    out.name(like.zone).name(like.queue).signed(start.value());
     return new Run(key, out.unsigned(start.readyMillis()).unsigned(start.ticket()).finish());
   }
 
-  /** Takes a task that ranks after the others. */
-  void append(Task task) {
+  /** Takes a task that ranks after the others, and the lock that its slot is to name. */
+  void append(Task task, @Nullable Name lock) {
     hasGrown = true;
     Invariant.check(++size <= MOST_TASKS, "a run has too many tasks");
     stored.unsigned(task.dueMillis - lastReadyMillis).unsigned(task.ticket - lastTicket);
     lastReadyMillis = task.dueMillis;
     lastTicket = task.ticket;
-    int details = task.key.copySecondText(stored).optionalName(task.lock).beginPart();
+    int details = task.key.copySecondText(stored).optionalName(lock).beginPart();
+    if (isJoint) {
+      stored.optionalName(task.lock);
+    }
     TaskCodec.writeDetails(task, stored);
     stored.endPart(details);
   }
@@ -164,7 +172,7 @@ final class Run extends Slot {
       return own;
     }
     long others = withLockHash(among & ~own, lockHash(slot));
-    return others == 0 ? own : own | withLock(others, lock(slot));
+    return others == 0 ? own : own | withLock(others, Invariant.present(lock(slot)));
   }
 
   boolean hasLockAmong(int slot, Set<Name> locks) {
@@ -172,10 +180,10 @@ final class Run extends Slot {
     return !locks.isEmpty() && (locked >>> slot & 1) != 0 && locks.contains(lock(slot));
   }
 
-  private Name lock(int slot) {
+  @Nullable Name lock(int slot) {
     RowReader in = reader(slot);
     in.skipText();
-    return in.name();
+    return in.optionalName();
   }
 
   /** Returns a new object at each call. */
@@ -184,6 +192,9 @@ final class Run extends Slot {
     Task task = new Task(Key.of(Keys.TASK, zone, in), zone, queue);
     task.lock = in.optionalName();
     in.unsigned(); // The length of the details.
+    if (isJoint) {
+      task.lock = in.optionalName();
+    }
     TaskCodec.readDetails(task, in);
     task.priority = start.value();
     task.dueMillis = slots[slot * FIELDS + READY];

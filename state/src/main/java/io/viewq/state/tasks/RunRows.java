@@ -2,6 +2,7 @@ package io.viewq.state.tasks;
 
 import io.viewq.rows.Changes;
 import io.viewq.rows.Key;
+import io.viewq.rows.Name;
 import io.viewq.rows.RowCache;
 import io.viewq.rows.RowCodec;
 import io.viewq.rows.RowReader;
@@ -25,13 +26,18 @@ final class RunRows implements HashIndex.Blocks {
   /** A run that has lost all but this part of its tasks by id is written again without them. */
   private static final int SPARSE_SHARE = 4;
 
-  private record QueuePriority(long queue, long priority) {
+  private record Kind(long queue, long priority, boolean isJoint) {
+    static Kind of(TaskQueue queue, Run run) {
+      return new Kind(queue.number, run.start.value(), run.isJoint);
+    }
+
     // As in Rank.
     @Override
     public boolean equals(@Nullable Object other) {
-      return other instanceof QueuePriority that
+      return other instanceof Kind that
           && queue == that.queue
-          && priority == that.priority;
+          && priority == that.priority
+          && isJoint == that.isJoint;
     }
 
     @Override
@@ -55,10 +61,8 @@ final class RunRows implements HashIndex.Blocks {
   private final Indexes indexes;
   private final Ledger ledger;
 
-  /**
-   * The last run of each queue and priority, if it is unwritten. It therefore stays in the cache.
-   */
-  private Map<QueuePriority, Run> open = new HashMap<>();
+  /** The last run of each kind, if it is unwritten. It therefore stays in the cache. */
+  private Map<Kind, Run> open = new HashMap<>();
 
   RunRows(RowCache cache, Indexes indexes, Ledger ledger, long hashSalt) {
     this.runs =
@@ -76,12 +80,14 @@ final class RunRows implements HashIndex.Blocks {
     return ledger.tasksInRuns;
   }
 
-  /** Returns the run that a task of that queue and priority could join. */
-  @Nullable Run open(TaskQueue queue, long priority) {
+  /** Returns the run that the task could join. */
+  @Nullable Run open(TaskQueue queue, Task task) {
+    long priority = task.priority;
+    boolean isJoint = task.hasSeveralLocks();
     Run run = queue.openRuns[cellOf(priority, queue.openRuns)];
-    return run != null && run.start.value() == priority
+    return run != null && run.start.value() == priority && run.isJoint == isJoint
         ? run
-        : open.get(new QueuePriority(queue.number, priority));
+        : open.get(new Kind(queue.number, priority, isJoint));
   }
 
   /** Begins an open run for the task, in place of the last. */
@@ -89,9 +95,9 @@ final class RunRows implements HashIndex.Blocks {
     Run run = Run.empty(Keys.run(numbers.add()), task, task.claimRank());
     runs.createAway(run.key, run);
     gaps.noteAbsent(run.gapsKey);
-    indexes.add(queue.runsIndex, run.start, run.key);
+    indexes.add(indexOf(queue, run), run.start, run.key);
     queue.firstRun = null;
-    Run full = open.put(new QueuePriority(queue.number, task.priority), run);
+    Run full = open.put(Kind.of(queue, run), run);
     if (full != null) {
       close(full);
       run.expectAsMuchAs(full);
@@ -103,8 +109,8 @@ final class RunRows implements HashIndex.Blocks {
     return run;
   }
 
-  void append(Run run, Task task) {
-    run.append(task);
+  void append(Run run, Task task, @Nullable Name lock) {
+    run.append(task, lock);
     runs.putAway(run.key, run);
     ledger.tasksInRuns++;
     note(task.key, run);
@@ -143,7 +149,12 @@ final class RunRows implements HashIndex.Blocks {
   }
 
   @Nullable IndexEntry after(TaskQueue queue, Run run) {
-    return indexes.ceiling(queue.runsIndex, run.start.next());
+    return indexes.ceiling(indexOf(queue, run), run.start.next());
+  }
+
+  /** Returns the only joint run that may have the task of that rank. */
+  @Nullable IndexEntry jointReaching(TaskQueue queue, Rank rank) {
+    return taskCount() == 0 ? null : indexes.floor(Keys.jointRunsOf(queue.number), rank);
   }
 
   /** Returns the first run that may have tasks at or above the rank. */
@@ -171,9 +182,9 @@ final class RunRows implements HashIndex.Blocks {
       gaps.changed(gone);
       return;
     }
-    open.remove(new QueuePriority(queue.number, run.start.value()), run);
+    open.remove(Kind.of(queue, run), run);
     close(run);
-    indexes.remove(queue.runsIndex, run.start);
+    indexes.remove(indexOf(queue, run), run.start);
     queue.firstRun = null;
     numbers.remove(run.number);
     runs.discard(run.key);
@@ -191,9 +202,10 @@ final class RunRows implements HashIndex.Blocks {
     }
     Run shrunk = Run.empty(run.key, run.task(0), run.start);
     for (; left != 0; left &= left - 1) {
-      shrunk.append(run.task(Long.numberOfTrailingZeros(left)));
+      int slot = Long.numberOfTrailingZeros(left);
+      shrunk.append(run.task(slot), run.lock(slot));
     }
-    open.remove(new QueuePriority(queue.number, run.start.value()), run);
+    open.remove(Kind.of(queue, run), run);
     close(run);
     shrunk.hasGrown = false;
     runs.putAway(run.key, shrunk);
@@ -221,13 +233,18 @@ final class RunRows implements HashIndex.Blocks {
     Run run = peek(Keys.run(number));
     List<Key> keys = new ArrayList<>();
     for (long left = present(run); left != 0; left &= left - 1) {
-      Task task = run.task(Long.numberOfTrailingZeros(left));
-      keys.add(task.key);
-      if (task.lock != null) {
-        keys.add(Keys.lanes(task.zone, task.lock));
+      int slot = Long.numberOfTrailingZeros(left);
+      keys.add(run.keyOf(slot));
+      Name lock = run.lock(slot);
+      if (lock != null) {
+        keys.add(Keys.lanes(run.zone, lock));
       }
     }
     return keys;
+  }
+
+  private static Key indexOf(TaskQueue queue, Run run) {
+    return run.isJoint ? Keys.jointRunsOf(queue.number) : queue.runsIndex;
   }
 
   /** Must hear of each run that leaves {@link #open}. */

@@ -1,9 +1,11 @@
 package io.viewq.state.tasks;
 
+import io.viewq.group.Invariant;
 import io.viewq.protocol.wire.TaskState;
 import io.viewq.rows.Changes;
 import io.viewq.rows.Key;
 import io.viewq.rows.Name;
+import io.viewq.rows.Rows;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -26,6 +28,10 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A lock has tasks in a run only while nobody holds it and all its tasks, which are few, are in
  * that one run. They are taken out together, also when the lock gets a task that cannot join them.
+ *
+ * <p>Tasks with several locks go into <em>joint</em> runs, and stay in all their indexes, since one
+ * full lock must hide many. Such a run stands for only two rows of each: the task's, and that of a
+ * lock which no other task has, such as its pallet's. Taking the task out restores both.
  */
 final class Runs {
   /**
@@ -63,6 +69,7 @@ final class Runs {
   private final Indexes indexes;
   private final LiveTasks live;
   private final Queues queues;
+  private final Rows<LockRow> lockRows;
 
   /**
    * Hashes of recent queues and priorities. A task with a priority of its own is better in a row.
@@ -75,11 +82,12 @@ final class Runs {
   /** A tag's tasks come by ticket, and so from the runs of all their priorities in turn. */
   private final List<Run> walked = new ArrayList<>();
 
-  Runs(RunRows rows, Indexes indexes, LiveTasks live, Queues queues) {
+  Runs(RunRows rows, Indexes indexes, LiveTasks live, Queues queues, Rows<LockRow> lockRows) {
     this.rows = rows;
     this.indexes = indexes;
     this.live = live;
     this.queues = queues;
+    this.lockRows = lockRows;
   }
 
   long taskCount() {
@@ -93,25 +101,25 @@ final class Runs {
   boolean suits(TaskQueue queue, Task task, boolean isInBulk) {
     return task.state == TaskState.READY
         && (isInBulk || (isDeep(queue, task) && !isClaimedSoon(queue, task)))
-        && notePriority(queue, task.priority);
+        && notePriority(queue, task);
   }
 
   /**
    * Takes a task that ranks after all of its priority in the queue's open run, and is the only one
-   * of its lock.
+   * of that lock. The lock must have no row.
    */
-  void add(TaskQueue queue, Task task) {
-    Run open = rows.open(queue, task.priority);
+  void add(TaskQueue queue, Task task, @Nullable Name lock) {
+    Run open = rows.open(queue, task);
     Run run = open != null && open.hasRoom() ? open : rows.begin(queue, task);
-    rows.append(run, task);
-    if (task.lock != null) {
-      rows.note(Keys.lanes(task.zone, task.lock), run);
+    rows.append(run, task, lock);
+    if (lock != null) {
+      rows.note(Keys.lanes(task.zone, lock), run);
     }
   }
 
   /** Adds a new task behind the others of its lock, if those are in the run that it would join. */
   boolean addBehindLock(TaskQueue queue, Task task, Name lock) {
-    Run run = rows.open(queue, task.priority);
+    Run run = rows.open(queue, task);
     if (run == null || !run.hasRoomForSameLock() || task.state != TaskState.READY) {
       return false;
     }
@@ -119,7 +127,7 @@ final class Runs {
     if (others == 0 || others == MOST_TASKS_PER_LOCK) {
       return false;
     }
-    rows.append(run, task);
+    rows.append(run, task, lock);
     return true;
   }
 
@@ -161,6 +169,28 @@ final class Runs {
   @Nullable Task takeOut(Key task) {
     Slots slots = slotsOf(task, 0);
     return slots == null ? null : takeOutAndShrink(slots);
+  }
+
+  /**
+   * Gives a waiting task of the queue a row, if it is in a joint run. Takes its entry in a lane, a
+   * branch or the offers, whose rank leads to the run more cheaply than the task's id would.
+   */
+  void takeOutIfJoint(TaskQueue queue, IndexEntry waiting) {
+    IndexEntry entry =
+        queue.withSeveralLocks == 0 ? null : rows.jointReaching(queue, waiting.rank());
+    if (entry == null) {
+      return;
+    }
+    Run run = rows.get(entry.target());
+    long present = rows.present(run);
+    long slot = present & run.withTicket(waiting.rank().ticket());
+    if (slot != 0) {
+      rows.readAhead(queue, run);
+      takeOut(queue, new Slots(run, slot), _ -> false);
+      if (slot != Long.lowestOneBit(present)) {
+        shrinkIfSparse(run); // Those that it has passed may stay for long, behind a closed aisle.
+      }
+    }
   }
 
   /**
@@ -335,12 +365,12 @@ final class Runs {
   /**
    * Remembers that the queue has had the priority, and returns whether it had it lately already.
    */
-  private boolean notePriority(TaskQueue queue, long priority) {
-    int hash = Key.hashOf(queue.number, priority);
+  private boolean notePriority(TaskQueue queue, Task task) {
+    int hash = Key.hashOf(queue.number, task.priority);
     int cell = hash & (REMEMBERED_PRIORITIES - 1);
     boolean isKnown = seenPriorities[cell] == hash;
     seenPriorities[cell] = hash;
-    return isKnown || rows.open(queue, priority) != null;
+    return isKnown || rows.open(queue, task) != null;
   }
 
   private @Nullable Slots slotsOf(Key task, long sinceTicket) {
@@ -403,6 +433,12 @@ final class Runs {
     Run run = slots.run();
     int wantedSlot = Long.numberOfTrailingZeros(slots.bits());
     Task wanted = giveRow(queue, run, wantedSlot);
+    if (run.isJoint) {
+      Key lock = Keys.lockRow(run.zone, Invariant.present(run.lock(wantedSlot)));
+      lockRows.create(lock, LockRow.wantedOnlyBy(lock, queue, wanted));
+      rows.remove(queue, run, slots.bits());
+      return wanted;
+    }
     long tasks = wanted.lock == null ? slots.bits() : run.withLockOf(wantedSlot, rows.present(run));
     wanted.isUnlisted = Long.bitCount(tasks) == 1 && isLeaving.test(wanted);
     if (!wanted.isUnlisted) {

@@ -4,6 +4,7 @@ import io.viewq.protocol.wire.TaskState;
 import io.viewq.rows.Key;
 import io.viewq.rows.Name;
 import io.viewq.rows.RowCache;
+import io.viewq.rows.Rows;
 import io.viewq.rows.UndoLog;
 import io.viewq.state.events.EventLog;
 import org.jspecify.annotations.Nullable;
@@ -44,7 +45,9 @@ record Tables(
     Indexes indexes = new Indexes(cache, ledger);
     Queues queues = new Queues(cache, indexes, ledger);
     Timetable delays = new Timetable(TaskState.DELAYED, indexes);
-    Runs runs = new Runs(new RunRows(cache, indexes, ledger, hashSalt), indexes, live, queues);
+    Rows<LockRow> lockRows = LockRow.rowsIn(cache);
+    Runs runs =
+        new Runs(new RunRows(cache, indexes, ledger, hashSalt), indexes, live, queues, lockRows);
     Offers offers = new Offers(indexes, runs, queues, delays, ledger, listener);
     Timetable leases = new Timetable(TaskState.CLAIMED, indexes);
     HeldTasks held = new HeldTasks(live, queues, leases, indexes);
@@ -67,7 +70,7 @@ record Tables(
         leases,
         offers,
         held,
-        new Locks(room, indexes, live, queues, offers, ledger, budget),
+        new Locks(room, lockRows, indexes, live, queues, offers, ledger, budget),
         new Jobs(cache, indexes),
         new Tags(cache, indexes, ledger),
         new BulkOperations(cache.store(), indexes),

@@ -72,6 +72,20 @@ final class TaskIndexing {
     return false;
   }
 
+  /** Returns whether a new task that has been {@linkplain #place placed} now needs no row. */
+  boolean tryJointRun(Task task, boolean isInBulk) {
+    if (!task.hasSeveralLocks()) {
+      return false;
+    }
+    TaskQueue queue = tables.queues().of(task);
+    Name ownLock =
+        tables.runs().suits(queue, task, isInBulk) ? tables.locks().dropRowOfOwnLock(task) : null;
+    if (ownLock != null) {
+      tables.runs().add(queue, task, ownLock);
+    }
+    return ownLock != null;
+  }
+
   /**
    * Files a task that waits again, or for the first time since it was blocked.
    *

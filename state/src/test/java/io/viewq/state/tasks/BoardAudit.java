@@ -155,7 +155,12 @@ final class BoardAudit {
   private List<Task> rowsIn(Key index, Predicate<Task> belongs, Function<Task, Rank> rank) {
     List<Task> rows = new ArrayList<>();
     for (IndexEntry entry : all(index)) {
-      Task task = tables.live().peek(entry);
+      Task task = tables.peek(entry.target());
+      expect(task != null, "a listed task is missing", entry);
+      expect(
+          task.hasSeveralLocks() || tables.live().peek(task.key) != null,
+          "a listed task has no row",
+          entry);
       expect(belongs.test(task) && rank.apply(task).equals(entry.rank()), "misfiled", task.key);
       rows.add(task);
     }
@@ -177,14 +182,27 @@ final class BoardAudit {
         lock.heldCount() == held.size() && listed.size() == held.size(),
         "holds are miscounted",
         name);
-    branches.checkLock(lock, users);
+    boolean isInJointRun =
+        tables.runs().peekLock(zone, name).stream().anyMatch(Task::hasSeveralLocks);
+    if (!isInJointRun) {
+      branches.checkLock(lock, users);
+    }
     List<Task> blocked = users.stream().filter(it -> it.state == TaskState.BLOCKED).toList();
     expect(
         keysOf(blocked).containsAll(targetsOf(Keys.blockedWith(zone, name))),
         "a task is listed as blocked with",
         name);
     List<Task> waiting = users.stream().filter(Task::isWaiting).toList();
-    if (waiting.stream().anyMatch(task -> runs.containsKey(task.key))) {
+    if (isInJointRun) {
+      expect(
+          waiting.size() == 1
+              && tables.live().peek(waiting.getFirst().key) == null
+              && !lock.hasRows()
+              && !branches.mayHaveParked(lock),
+          "a lock in a joint run is in use elsewhere",
+          name);
+      return;
+    } else if (waiting.stream().anyMatch(task -> runs.containsKey(task.key))) {
       expect(
           !lock.hasRows()
               && waiting.stream().map(task -> runs.get(task.key)).distinct().count() == 1,

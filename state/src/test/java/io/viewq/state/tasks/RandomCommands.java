@@ -37,6 +37,7 @@ final class RandomCommands {
   private final int batchTasks;
   private final boolean imitatesIds;
   private int lastLock;
+  private int pallets;
 
   /** Whether it gives tasks an {@code after}. */
   boolean hasSteps;
@@ -142,10 +143,13 @@ final class RandomCommands {
       if (chance(percentLocked)) {
         lastLock = chance(20) ? lastLock : random.nextInt(locks);
         task.setLock("lock-" + lastLock);
+        if (sharesLocks && chance(30)) {
+          task.setLock(mostlyNewLock());
+        }
         if (sharesLocks && chance(60)) {
           Stream<String> more = Stream.generate(this::sharedLock).limit(oneOf(0, 1, 1, 2, 7));
           List<String> all = Stream.concat(Stream.of(task.getLock()), more).distinct().toList();
-          task.clearLock().addAllLocks(all);
+          task.clearLock().addAllLocks(chance(50) ? all : all.reversed());
         }
       }
       if (chance(15)) {
@@ -228,6 +232,11 @@ final class RandomCommands {
         it -> it.setMax(1 + random.nextInt(4)),
         it -> it.setOrder(ClaimOrder.PRIORITY),
         it -> it.setLeaseMs(millis()));
+  }
+
+  /** A task that has it beside an aisle can go into a joint run. */
+  private String mostlyNewLock() {
+    return "pallet-" + (chance(80) ? ++pallets : random.nextInt(pallets + 1));
   }
 
   String sharedLock() {
