@@ -105,3 +105,28 @@ By the code, their claims were still parked at the slow node, whose feed stops o
 
 Three cases stay worse than with the speed trials: a narrow link that carries only large writes, a network that is narrow for all, and a narrow link that looks well while it is idle.
 Each needs the capacity of a link that carries little just then. Probes show only that a link is full, so the choice is between padding and trying another sequencer. Blaming lag behind large writes would mend the first case, and make the second happen at every import on thin links.
+
+## A tester's attempts
+
+A model that wrote none of the judge tried to make it flap, or blame a healthy node. It ran three to six real nodes behind a relay that delays, drops or narrows each link, with an MTU of 1,500 and up to 480 writes a second to one group.
+The machine was busy, so this counts the sequencer's moves and gives no waits. Each figure is one run. Three attempts succeeded, and their mends are under [What failed](#what-failed).
+
+| attempt | before | without the trigger | mended |
+|---|---|---|---|
+| The same loss on all links of three nodes, for 70 s | 3 moves at 1%; 3 and 6 at 2% | 0 | 0 at 1% and 2%; 2 and 0 at 4% |
+| Sound links of 80 ms under BBR, for 100 s | 1, 2 and 3 moves | 0 and 0 under CUBIC | 0 and 0 |
+| 15% loss at a sequencer, 4 s after its predecessor's fault had healed | Replaced after 5.4 and 33.6 s | 0.3 s | 0.4 and 0.3 s |
+
+Release 0.4.0 made no move in the first two. These were tried before the mends:
+
+| attempt | result |
+|---|---|
+| 150 ms towards one follower; a delay and loss on one link; 10% loss at two followers; a step of all links to 50 ms | No move |
+| 100 ms, or 10% loss, out of both the sequencer and a follower | One move, to a sound node, after 0.1 and 1.2 s |
+| A sequencer that runs for 20 ms in every 100 | One move after 0.2 s, and back once it was well |
+| A delay of 120 ms for 1 s in every 6 | One move in 60 s. With two of five nodes on 0.4.0, three |
+| 10% loss out of the sequencer, with two of five nodes on 0.4.0 | No move in 8 s |
+| A delayed or silent sequencer, while the link to another site loses 3% | Replaced within 0.2 s, as with a sound link |
+| All uplinks too narrow | Five moves in 70 s, also after the mends. It is a known issue |
+
+A node whose own link is bad often logs one healthy peer as slow. No group moved for that, since it takes a majority.
