@@ -211,6 +211,7 @@ Start with [the flush](decisions/flush-and-primary-partition.md), [operation IDs
 - [The figures of release 0.3.0](measurements/release-figures.md)
 - [The figures of releases 0.1.0 and 0.2.0](measurements/earlier-releases-figures.md)
 - [The first version](measurements/first-version.md)
+- [The histories that a standby must survive](measurements/standby-histories.md)
 - [The new engine beside 0.4.0](measurements/the-new-engine.md)
 - [Throughput, cost and disk, as measured before 0.2.0](measurements/measured-performance.md)
 - [What a saturated cluster waits for](measurements/what-saturation-waits-for.md)

@@ -70,13 +70,7 @@ class PromoteTest extends InProcessClusterScenario {
   @Test
   void aRevocationIsUnconfirmedUntilTheOldNodesAreFenced() throws Exception {
     addStandby();
-    succeed(
-        run(
-            "token",
-            cluster.files().toString(),
-            "--role=supervisor",
-            "--site=wh01",
-            "--name=stolen"));
+    var _ = token("stolen");
     cluster.crash(2);
     succeed(cluster.viewq("standby promote wh01 --yes"));
 
@@ -87,6 +81,24 @@ class PromoteTest extends InProcessClusterScenario {
     succeed(cluster.viewq("revoke --name=stolen"));
     succeed(cluster.viewq("resume --site=wh01"));
     assertThat(cluster.readyIn("wh01-a", 2)).as("passed on by the old node").isOne();
+  }
+
+  @Test
+  void aRevocationInTheGapHoldsAfterThePromotion() throws Exception {
+    addStandby();
+    String kept = token("kept");
+    String stolen = token("stolen");
+    cluster.crash(3);
+    assertThat(cluster.viewq("revoke --name=stolen").exitCode())
+        .isEqualTo(ExitCode.UNAVAILABLE.number());
+    await(() -> cluster.statusOf(2, "/v1/zones/wh01-a/queues", stolen) == 401);
+    cluster.crash(2);
+    cluster.start(3);
+
+    succeed(cluster.viewq("standby promote wh01 --yes"));
+
+    await(() -> cluster.statusOf(3, "/v1/zones/wh01-a/queues", kept) == 200);
+    assertThat(cluster.statusOf(3, "/v1/zones/wh01-a/queues", stolen)).isEqualTo(401);
   }
 
   @Test
@@ -130,6 +142,11 @@ class PromoteTest extends InProcessClusterScenario {
 
     succeed(cluster.viewq("standby promote wh01 --yes --start-empty"));
     assertThat(cluster.get(3, "/v1/zones/wh01-a/queues").get("queues")).isEmpty();
+  }
+
+  private String token(String name) {
+    String files = cluster.files().toString();
+    return succeed(run("token", files, "--role=supervisor", "--site=wh01", "--name=" + name)).out();
   }
 
   private void addStandby() throws Exception {

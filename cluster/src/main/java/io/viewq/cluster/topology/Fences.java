@@ -62,6 +62,21 @@ public final class Fences {
   }
 
   /**
+   * Whether a copy in that era, on that node, is of the side that has taken the group from the
+   * node's site. It can have been pulled only while the directory had forgotten the promotion.
+   */
+  public static boolean isOfNewSide(Topology map, NodeId node, int group, long era) {
+    String place = map.find(node).map(Member::site).orElse("");
+    return map.sites().stream()
+        .flatMap(site -> site.fences().reversed().stream())
+        .filter(fence -> fence.keepsData() && fence.place().equals(place))
+        .flatMap(fence -> fence.group(group).stream())
+        .findFirst()
+        .filter(old -> era > old.era())
+        .isPresent();
+  }
+
+  /**
    * Whether a copy on that node must make the child of a split, since its rows are part of what the
    * old side keeps, or of what the new side begins from.
    */

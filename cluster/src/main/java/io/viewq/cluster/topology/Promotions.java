@@ -20,6 +20,18 @@ public record Promotions(int replicas) {
         .map(standby -> site.servesAt().isEmpty() ? standby.host() : site.servesAt());
   }
 
+  /** Returns the groups that a promotion or an undoing could take from their replicas. */
+  public static Stream<Integer> groupsAtStake(Topology map) {
+    return Standbys.sitesOf(map).stream()
+        .flatMap(
+            site ->
+                Stream.concat(
+                    Standbys.groupsOf(map, site.name()).stream(),
+                    site.fences().stream()
+                        .filter(Fence::keepsData)
+                        .flatMap(fence -> groupsKeptBy(fence, map).stream())));
+  }
+
   Topology promote(Topology map, MapChange.Promote change) {
     Site site = Standbys.requireSite(map, change.site());
     String to = Standbys.requireSite(map, change.to()).name();
@@ -51,7 +63,7 @@ public record Promotions(int replicas) {
             .toList();
     List<Integer> groups =
         undone
-            .map(fence -> map.dataGroups().filter(it -> isKeptBy(fence, map, it)).boxed().toList())
+            .map(fence -> groupsKeptBy(fence, map))
             .orElseGet(() -> Standbys.groupsOf(map, site.name()));
     Topology next =
         new Reseating(site.name(), lostPlace, lost, map.site(to).orElseThrow().ring(), replicas)
@@ -64,6 +76,10 @@ public record Promotions(int replicas) {
               .formatted(site.name(), site.place()));
     }
     return next;
+  }
+
+  private static List<Integer> groupsKeptBy(Fence fence, Topology map) {
+    return map.dataGroups().filter(it -> isKeptBy(fence, map, it)).boxed().toList();
   }
 
   /**

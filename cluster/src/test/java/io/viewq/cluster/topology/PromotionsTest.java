@@ -85,6 +85,29 @@ class PromotionsTest {
   }
 
   @Test
+  void onlyACopyOfTheLastEraVouchesForItsPosition() {
+    recover(2, DATE);
+    recover(3, DATE);
+    cluster.make(promote("h"));
+
+    cluster.make(new MapChange.Kept("a", fence().version(), 2, 100, /* fromEra= */ DATE));
+    cluster.make(new MapChange.Kept("a", fence().version(), 3, 100, /* fromEra= */ DATE - 1));
+
+    assertThat(fence().groups()).extracting(Fence.Group::keptTo).containsExactly(100L, 0L);
+  }
+
+  @Test
+  void aCopyAtTheOldSiteIsOfTheNewSideOnlyIfItsEraIsAboveTheFence() {
+    recover(2, DATE);
+    cluster.make(promote("h"));
+    long newEra = cluster.map.group(2).leastEra();
+
+    assertThat(Fences.isOfNewSide(cluster.map, new NodeId(1), 2, newEra)).isTrue();
+    assertThat(Fences.isOfNewSide(cluster.map, new NodeId(1), 2, DATE)).isFalse();
+    assertThat(Fences.isOfNewSide(cluster.map, keepers.getFirst(), 2, newEra)).isFalse();
+  }
+
+  @Test
   void anUnfencedSiteGivesNoZonesAway() {
     cluster.make(promote("h"));
     List<MapChange.Newcomer> inner =

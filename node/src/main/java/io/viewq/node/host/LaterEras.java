@@ -1,6 +1,6 @@
 package io.viewq.node.host;
 
-import io.viewq.cluster.topology.Standbys;
+import io.viewq.cluster.topology.Promotions;
 import io.viewq.cluster.topology.Topology;
 import io.viewq.group.Checkpoint;
 import io.viewq.node.directory.MapSource;
@@ -19,7 +19,7 @@ final class LaterEras {
   /** Clients choose the eras, so there may be any number. */
   private static final int MOST_REMEMBERED = 1_000;
 
-  private record Promotable(Topology map, BitSet ofSites, BitSet withStandbys) {}
+  private record Promotable(Topology map, BitSet groups) {}
 
   private final MapSource directory;
 
@@ -39,22 +39,28 @@ final class LaterEras {
    * been reminded, since it may have forgotten the promotion, the standby and even its host.
    */
   boolean doubts(HostedGroup group, ValidRequest request) {
-    Promotable known = promotable();
-    boolean mayBeForgotten = directory.mayBeIncomplete() && known.ofSites().get(group.number());
-    if (!mayBeForgotten && !known.withStandbys().get(group.number())) {
+    if (!promotable().groups().get(group.number())) {
       return false;
     }
     Checkpoint own = group.delivered();
     long era = NamedEra.in(request, own.position());
+    long ownEra = own.view().map(it -> it.epoch().era()).orElse(0L);
     // The position is a moment old, so the replica's own sessions may come out one era ahead.
-    if (era == 0 || era <= own.view().map(it -> it.epoch().era()).orElse(0L) + 1) {
+    if (era == 0 || era <= ownEra + 1) {
       return false;
     }
     if (tickets.size() >= MOST_REMEMBERED) {
       tickets.clear();
     }
-    return mayBeForgotten
-        || !directory.isAnswered(tickets.computeIfAbsent(era, _ -> directory.ask()));
+    return directory.mayBeIncomplete()
+        || !directory.isAnswered(tickets.computeIfAbsent(era, _ -> directory.ask()))
+        || hasEnded(group.number(), ownEra);
+  }
+
+  /** A replica stops only once the map that ends its era is on the disk. */
+  private boolean hasEnded(int group, long era) {
+    Topology map = directory.map();
+    return map.hasGroup(group) && map.group(group).assignment().lineup().era() > era;
   }
 
   @SuppressWarnings("ReferenceEquality") // A map is immutable.
@@ -68,12 +74,11 @@ final class LaterEras {
     return known;
   }
 
+  /** A site may have been cut off before it heard of its standby, so each site's groups count. */
   private static Promotable promotableIn(Topology map) {
-    BitSet ofSites = new BitSet();
-    map.dataGroups().filter(group -> !map.siteOf(group).isEmpty()).forEach(ofSites::set);
-    BitSet withStandbys = new BitSet();
-    Standbys.sitesOf(map)
-        .forEach(site -> Standbys.groupsOf(map, site.name()).forEach(withStandbys::set));
-    return new Promotable(map, ofSites, withStandbys);
+    BitSet groups = new BitSet();
+    map.dataGroups().filter(group -> !map.siteOf(group).isEmpty()).forEach(groups::set);
+    Promotions.groupsAtStake(map).forEach(groups::set);
+    return new Promotable(map, groups);
   }
 }

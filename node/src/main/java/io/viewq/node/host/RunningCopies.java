@@ -256,7 +256,11 @@ public final class RunningCopies {
       return;
     }
     boolean isKept = Fences.keepsDataOf(map, group) && !copy.isEmpty();
-    if (copy.isFenced() || (isKept && !copy.isFaulty())) {
+    if (!copy.isFenced() && Fences.isOfNewSide(map, node.self(), group, copy.end().epoch().era())) {
+      if (hosted.isSetAside("it would outrank the old data that an undoing goes back to")) {
+        stop(hosted, _ -> {}, () -> delete(group));
+      }
+    } else if (copy.isFenced() || (isKept && !copy.isFaulty())) {
       endIfNotKept(hosted);
     } else if (isKept
         && !hosted.isSetAside("it is faulty, and may be the last that a promotion has")) {

@@ -15,7 +15,15 @@ import io.viewq.group.Status;
 import io.viewq.group.copy.Copy;
 import io.viewq.group.flush.Consent;
 import io.viewq.node.host.Host;
+import io.viewq.protocol.wire.Claim;
+import io.viewq.protocol.wire.ErrorCode;
+import io.viewq.protocol.wire.OpenSession;
+import io.viewq.protocol.wire.ReadEvents;
+import io.viewq.protocol.wire.Reply;
+import io.viewq.protocol.wire.Request;
+import io.viewq.protocol.wire.Write;
 import io.viewq.simulator.cluster.Node;
+import io.viewq.simulator.cluster.RunningNode;
 import io.viewq.simulator.core.Trace;
 import io.viewq.simulator.core.World;
 import io.viewq.simulator.directory.DirectoryStory.OldCopies;
@@ -23,6 +31,7 @@ import io.viewq.simulator.directory.TwoErasChecker.Enqueued;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -262,6 +271,22 @@ final class PromotionScenariosTest {
   }
 
   @Test
+  void aZoneThatHasLeftThePromotedSiteEndsNoSessionOfAnUndoing() {
+    Fence fence = promoteWhileCutOff();
+    story.story.reunite();
+    story.awaitConfirmed(fence);
+    assertThat(operator.move(ZONE, HOST)).isTrue();
+    assertThat(operator.awaitSettled(60_000)).isTrue();
+    int child = operator.map().zones().groupOf(ZONE);
+    machines.cutOff(story.machinesAt(HOST));
+    story.recover(story.promote(SITE).orElseThrow());
+
+    String session = openSession(SITE, child);
+
+    assertThat(claim(HOST, child, session).getFailure().getCode()).isEqualTo(ErrorCode.NO_QUORUM);
+  }
+
+  @Test
   void aCopyThatHasMissedAnEraVouchesForNoPosition() {
     Fence first = promoteWhileCutOff();
     story.story.reunite();
@@ -324,6 +349,58 @@ final class PromotionScenariosTest {
         "it serves again", 60_000, () -> !story.enqueuedIn(ZONE, it -> it.era() > 0).isEmpty());
     assertThat(story.enqueuedIn(ZONE, it -> it.era() > 0)).allMatch(it -> it.era() > promotedEra);
     story.requireKept(copied);
+  }
+
+  @Test
+  void readersAndRobotsThatSleepThroughAPromotionAndItsUndoingAreNotMisled() {
+    String session = openSession(SITE, group);
+    Fence fence = promoteWhileCutOff();
+    String ofOldSide = readEvents(SITE, "now").getEvents().getNext();
+    machines.await(
+        "the new side serves", 60_000, () -> !story.enqueuedIn(ZONE, it -> it.era() > 0).isEmpty());
+    awaitEnqueueOfOldSide();
+    String ofNewSide = readEvents(HOST, "now").getEvents().getNext();
+    assertThat(readEvents(HOST, ofOldSide).getFailure().getCode())
+        .isEqualTo(ErrorCode.EVENTS_EXPIRED);
+    story.story.reunite();
+    story.awaitConfirmed(fence);
+
+    story.recover(story.promote(SITE).orElseThrow());
+    story.resume();
+
+    assertThat(readEvents(SITE, ofOldSide).getEvents().getEncodedEventsCount()).isPositive();
+    assertThat(readEvents(SITE, ofNewSide).getFailure().getCode())
+        .isEqualTo(ErrorCode.EVENTS_EXPIRED);
+    assertThat(claim(SITE, group, session).getFailure().getCode())
+        .isEqualTo(ErrorCode.SESSION_EXPIRED);
+  }
+
+  private String openSession(String place, int owner) {
+    OpenSession.Builder open = OpenSession.newBuilder().setWorker("own").setKey("own");
+    return ask(place, owner, Request.newBuilder().setOpenSession(open))
+        .getSessionOpened()
+        .getSession();
+  }
+
+  private Reply claim(String place, int owner, String session) {
+    Write.Builder claim =
+        Write.newBuilder()
+            .setSession(session)
+            .setSeq(1)
+            .setClaim(Claim.newBuilder().addQueues("jobs"));
+    return ask(place, owner, Request.newBuilder().setWrite(claim));
+  }
+
+  private Reply readEvents(String place, String after) {
+    return ask(
+        place, group, Request.newBuilder().setReadEvents(ReadEvents.newBuilder().setAfter(after)));
+  }
+
+  private Reply ask(String place, int owner, Request.Builder request) {
+    CompletableFuture<Reply> reply = new CompletableFuture<>();
+    RunningNode node = story.machinesAt(place).getFirst().running().orElseThrow();
+    ZoneProbes.send(node, owner, request.setZone(ZONE), reply::complete);
+    return machines.answer(reply).orElseThrow();
   }
 
   private long furthestCopy() {
