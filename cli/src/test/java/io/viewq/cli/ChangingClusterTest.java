@@ -1,5 +1,6 @@
 package io.viewq.cli;
 
+import io.viewq.admin.ExitCode;
 import static io.viewq.cli.CommandTest.run;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -159,7 +160,36 @@ class ChangingClusterTest extends SecureNodesScenario {
   }
 
   @Test
+  void anImportWithAFieldOfLevel3AddsNoRowAtLevel2() throws Exception {
+    foundAtLevel2();
+    Path file = scratch.resolve("tasks.csv");
+    for (String field : List.of("locks", "on_cancelled")) {
+      Files.writeString(file, "id,queue,after,%s\na,one,,\nb,two,a,continue\n".formatted(field));
+
+      var outcome = run("import", file.toString(), "--zone=bay", "--cluster=" + site());
+
+      assertThat(outcome.exitCode()).isEqualTo(ExitCode.USAGE.number());
+      assertThat(outcome.err())
+          .contains("nothing was imported", "Line 3 has `" + field, "level 3", "cluster upgrade");
+    }
+    assertThat(run("task", "bay", "a", "--cluster=" + site()).exitCode())
+        .isEqualTo(ExitCode.REFUSED.number());
+  }
+
+  @Test
   void aNodeCallsAFieldOfLevel3InvalidOnlyWhileItCanAskTheDirectory() throws Exception {
+    foundAtLevel2();
+    ListTasks wave = ListTasks.newBuilder().setTag("noon").setState(TaskState.READY).build();
+    Request request = Request.newBuilder().setZone("bay").setListTasks(wave).build();
+    await(() -> refusalAt(1, request) == ErrorCode.INVALID_REQUEST);
+
+    nodes.remove(2).close();
+    nodes.remove(3).close();
+
+    assertThat(refusalAt(1, request)).isEqualTo(ErrorCode.NO_QUORUM);
+  }
+
+  private void foundAtLevel2() throws Exception {
     succeed(
         run(
             "init",
@@ -174,14 +204,6 @@ class ChangingClusterTest extends SecureNodesScenario {
     }
     start(1, 2, 3);
     await(() -> nodes.values().stream().allMatch(node -> node.backend().isReady()));
-    ListTasks wave = ListTasks.newBuilder().setTag("noon").setState(TaskState.READY).build();
-    Request request = Request.newBuilder().setZone("bay").setListTasks(wave).build();
-    await(() -> refusalAt(1, request) == ErrorCode.INVALID_REQUEST);
-
-    nodes.remove(2).close();
-    nodes.remove(3).close();
-
-    assertThat(refusalAt(1, request)).isEqualTo(ErrorCode.NO_QUORUM);
   }
 
   private ErrorCode refusalAt(int node, Request request) {

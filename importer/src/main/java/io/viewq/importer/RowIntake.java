@@ -35,9 +35,12 @@ public final class RowIntake {
    *
    * @param named the destinations as the rows give them
    * @param queues the same with the defaults filled in
+   * @param level3Use the first row that a cluster below level 3 would refuse, if any
    */
   public record Contents(
-      Summary.Counts counts, Set<Destination> named, Set<Destination> queues, BadRows bad) {}
+      Summary.Counts counts, Set<Destination> named, Set<Destination> queues, BadRows bad, @Nullable FieldUse level3Use) {}
+
+  public record FieldUse(long line, String field) {}
 
   private sealed interface Checked {}
 
@@ -47,6 +50,7 @@ public final class RowIntake {
       NewTask task,
       boolean hasPriority,
       boolean isLiteral,
+      String level3Field,
       byte[] encoded,
       MadeUpIds.@Nullable RowHashes idHashes,
       Clashes.Hashes hashes)
@@ -65,6 +69,7 @@ public final class RowIntake {
   private final WholeColumns wholeColumns;
   private final MadeUpIds ids;
   private long rows;
+  private @Nullable FieldUse level3Use;
 
   public RowIntake(Source source, Values values, Destination defaults, MadeUpIds ids, Spool spool) {
     this.ids = ids;
@@ -100,7 +105,7 @@ public final class RowIntake {
     wholeColumns.report(bad);
     source.report(bad);
     return new Contents(
-        summary.counts(), destinations.keySet(), Set.copyOf(destinations.values()), bad);
+        summary.counts(), destinations.keySet(), Set.copyOf(destinations.values()), bad, level3Use);
   }
 
   private static void await(CompletableFuture<Void> taken) throws IOException {
@@ -141,7 +146,7 @@ public final class RowIntake {
       Destination to = checked(named);
       OptionalLong priority = values.integer(Field.PRIORITY, parsed.priority());
       NewTask task = values.task(parsed).setPriority(priority.orElse(0)).build();
-      ValidRequest.check(task);
+      String level3Field = ValidRequest.check(task);
       if (!task.hasId() && !ids.hasLabel()) {
         return new Bad(
             row.line(),
@@ -153,6 +158,7 @@ public final class RowIntake {
           task,
           priority.isPresent(),
           parsed.isLiteral(),
+          level3Field,
           Batch.Row.encode(row.line(), task),
           task.hasId() ? null : ids.hashesOf(named, to, task),
           parsed.isLiteral()
@@ -191,6 +197,9 @@ public final class RowIntake {
     }
     if (summary.add(good.destination(), good.task(), good.hasPriority()) && !good.isLiteral()) {
       clashes.add(good.destination(), good.line());
+    }
+    if (level3Use == null && !good.level3Field().isEmpty()) {
+      level3Use = new FieldUse(good.line(), good.level3Field());
     }
     clashes.add(good.hashes());
     if (!good.isLiteral()) {

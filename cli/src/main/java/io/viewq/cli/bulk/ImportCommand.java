@@ -1,5 +1,7 @@
 package io.viewq.cli.bulk;
 
+import org.jspecify.annotations.Nullable;
+import io.viewq.admin.connect.ClusterFinder;
 import static io.viewq.admin.CommandException.usage;
 import static io.viewq.importer.TallyText.tasks;
 
@@ -54,6 +56,8 @@ import picocli.CommandLine.Spec;
 @SuppressWarnings("NullAway.Init") // Picocli sets the fields.
 public final class ImportCommand implements Callable<Integer> {
   private static final String RERUN = "Run the same command again: it adds only what is missing.";
+
+  private static final int LEVEL_3_REVISION = 3;
 
   /** Each has one thread, and is served by one thread of each node. */
   private static final int CLIENTS = 4;
@@ -118,6 +122,7 @@ public final class ImportCommand implements Callable<Integer> {
       List<ViewqClient> clients = Stream.generate(cluster::client).limit(CLIENTS).toList();
       try {
         Checked file = check(bytes, ids, spool);
+        checkLevel(clients.getFirst(), file.contents().level3Use());
         LabelUse labelUse = new LabelUse(clients.getFirst(), timeout, ids);
         checkAgainstCluster(clients.getFirst(), ids, labelUse, file);
         Tally.Totals totals = send(clients, ids, labelUse, spool, file);
@@ -157,6 +162,15 @@ public final class ImportCommand implements Callable<Integer> {
     values.changes().forEach(this::note);
     printCounts(contents.counts(), output.progress());
     return new Checked(contents, after);
+  }
+
+  /** Otherwise the rows before that one would go in, and the rest be refused. */
+  private static void checkLevel(ViewqClient client, RowIntake.@Nullable FieldUse use) {
+    if (use != null && ClusterFinder.mapOf(client).getRevision() < LEVEL_3_REVISION) {
+      throw usage(
+          "nothing was imported. Line %d has `%s`, which works only from level 3 on, and the cluster is below that. Run 'viewq cluster upgrade' once every node has viewq 0.5.0 or later."
+              .formatted(use.line(), use.field()));
+    }
   }
 
   private void checkAgainstCluster(

@@ -79,9 +79,9 @@ public final class ValidRequest {
     }
   }
 
-  /** Checks one task as an enqueue would. */
-  public static void check(NewTask task) throws InvalidRequestException {
-    WriteCheck.check(task);
+  /** Checks one task as an enqueue would, and returns its {@link #level3Field}. */
+  public static String check(NewTask task) throws InvalidRequestException {
+    return WriteCheck.check(task);
   }
 
   /** Returns it as protobuf's objects. For a write that is slow, so keep it to rare cases. */

@@ -50,13 +50,15 @@ final class WriteCheck {
         OF_THREAD.get().check(request.toByteArray(), /* isRewritten= */ true, repeats));
   }
 
-  static void check(NewTask task) throws InvalidRequestException {
+  static String check(NewTask task) throws InvalidRequestException {
     WriteCheck check = OF_THREAD.get();
     byte[] frame = task.toByteArray();
     try {
+      CheckedWrite checked = new CheckedWrite(frame);
       var _ =
-          new CommandCheck(new CheckedWrite(frame), check.draft, RepeatedNames.ORDERED)
+          new CommandCheck(checked, check.draft, RepeatedNames.ORDERED)
               .newTask(check.request.open(frame, WireSchema.NEW_TASK));
+      return checked.level3Field;
     } finally {
       check.clear();
     }
