@@ -1,10 +1,10 @@
 package io.viewq.cli;
 
-import io.viewq.admin.ExitCode;
 import static io.viewq.cli.CommandTest.run;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.viewq.admin.ExitCode;
 import io.viewq.admin.connect.Credentials;
 import io.viewq.admin.local.LocalCluster;
 import io.viewq.admin.local.LocalNode;

@@ -38,7 +38,11 @@ public final class RowIntake {
    * @param level3Use the first row that a cluster below level 3 would refuse, if any
    */
   public record Contents(
-      Summary.Counts counts, Set<Destination> named, Set<Destination> queues, BadRows bad, @Nullable FieldUse level3Use) {}
+      Summary.Counts counts,
+      Set<Destination> named,
+      Set<Destination> queues,
+      BadRows bad,
+      @Nullable FieldUse level3Use) {}
 
   public record FieldUse(long line, String field) {}
 

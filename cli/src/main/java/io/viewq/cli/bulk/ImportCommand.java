@@ -1,7 +1,5 @@
 package io.viewq.cli.bulk;
 
-import org.jspecify.annotations.Nullable;
-import io.viewq.admin.connect.ClusterFinder;
 import static io.viewq.admin.CommandException.usage;
 import static io.viewq.importer.TallyText.tasks;
 
@@ -9,6 +7,7 @@ import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import io.viewq.admin.CommandException;
 import io.viewq.admin.ExitCode;
 import io.viewq.admin.FileErrors;
+import io.viewq.admin.connect.ClusterFinder;
 import io.viewq.admin.text.SignalNotice;
 import io.viewq.admin.text.Terminal;
 import io.viewq.cli.options.ClusterOptions;
@@ -43,6 +42,7 @@ import java.util.Locale;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;

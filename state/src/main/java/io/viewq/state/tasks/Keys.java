@@ -251,7 +251,7 @@ final class Keys {
     return Key.of(0x40, zone, lock);
   }
 
-  /** The index of the tasks in a lock's {@link Lanes} that need no other lock. */
+  /** The index of the tasks in a lock's {@link LockLanes} that need no other lock. */
   static Key lanes(Name zone, Name lock) {
     return Key.of(0x41, zone, lock);
   }
@@ -321,7 +321,7 @@ final class Keys {
     return Key.of(0x53, zone, lock);
   }
 
-  /** The index of those that are in its {@link Lanes}. */
+  /** The index of those that are in its {@link LockLanes}. */
   static Key jointLanes(Name zone, Name lock) {
     return Key.of(0x5B, zone, lock);
   }

@@ -9,7 +9,6 @@ import io.viewq.state.tasks.Locks.Lock;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +25,11 @@ import org.jspecify.annotations.Nullable;
  * task's way. Nor does any lock of a delayed task, so all tasks in branches are ready.
  */
 final class LockBranches {
+  /** Among equals, a lock with a capacity is the likelier to be shared. */
+  private static final Comparator<Lock> MOST_WANTED_FIRST =
+      Comparator.<Lock>comparingLong(lock -> -lock.wantingCount())
+          .thenComparing(lock -> lock.capacity() == LockRow.DEFAULT_CAPACITY);
+
   private final Locks locks;
 
   /** For each parked branch, the ticket that ranks it in its lock's index of them. */
@@ -63,10 +67,9 @@ final class LockBranches {
     List<Lock> all = locks.allOf(task);
     TaskLocks filing = Invariant.present(task.locks);
     boolean isReady = task.dueMillis <= ledger.delaysEndedMillis;
-    for (int place : mostWantedFirst(all)) {
-      if (filing.pathLength() == 0
-          || (isReady && all.get(place).wantingCount() >= budget.lanesPerLock())) {
-        filing.extendPath(place);
+    for (Lock lock : mostWantedFirst(all)) {
+      if (filing.pathLength() == 0 || (isReady && lock.wantingCount() >= budget.lanesPerLock())) {
+        filing.extendPath(all.indexOf(lock));
       }
     }
     for (Lock lock : all) {
@@ -139,14 +142,10 @@ final class LockBranches {
     return Keys.branch(queue.number, path);
   }
 
-  /** Among equals, a lock with a capacity is the likelier to be shared. */
-  private static List<Integer> mostWantedFirst(List<Lock> all) {
-    return IntStream.range(0, all.size())
-        .boxed()
-        .sorted(
-            Comparator.<Integer>comparingLong(place -> -all.get(place).wantingCount())
-                .thenComparing(place -> all.get(place).capacity() == LockRow.DEFAULT_CAPACITY))
-        .toList();
+  private static List<Lock> mostWantedFirst(List<Lock> all) {
+    List<Lock> sorted = new ArrayList<>(all);
+    sorted.sort(MOST_WANTED_FIRST);
+    return sorted;
   }
 
   private void attach(TaskQueue queue, Task task) {

@@ -5,9 +5,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The ready and delayed tasks of one lock in one queue, in claim order. They are that queue's part
- * of its {@link Lanes}. Entries come and go ranked as in {@link Offers}.
+ * of its {@link LockLanes}. Entries come and go ranked as in {@link Offers}.
  */
-record LockQueue(Lanes all, TaskQueue queue) {
+record LockQueue(LockLanes all, TaskQueue queue) {
   /**
    * What a lane shows to claims.
    *

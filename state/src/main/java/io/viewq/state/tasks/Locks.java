@@ -7,6 +7,7 @@ import io.viewq.rows.RowCache;
 import io.viewq.rows.Rows;
 import io.viewq.rows.Table;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
@@ -115,7 +116,9 @@ final class Locks {
     if (several == null || !task.hasSeveralLocks()) {
       return task.lock == null ? List.of() : List.of(of(task));
     } else if (several.handles == null) {
-      several.handles = several.names.stream().map(name -> named(task.zone, name)).toList();
+      Lock[] handles = new Lock[several.names.size()];
+      Arrays.setAll(handles, place -> named(task.zone, several.names.get(place)));
+      several.handles = List.of(handles);
     }
     return several.handles;
   }
@@ -125,11 +128,12 @@ final class Locks {
    */
   List<Lock> outermostFirst(Task task) {
     TaskLocks several = task.locks;
-    return several == null
-        ? allOf(task)
-        : allOf(task).stream()
-            .sorted(Comparator.comparingInt(it -> several.depthOf(several.names.indexOf(it.name))))
-            .toList();
+    if (several == null) {
+      return allOf(task);
+    }
+    List<Lock> all = new ArrayList<>(allOf(task));
+    all.sort(Comparator.comparingInt(it -> several.depthOf(several.names.indexOf(it.name))));
+    return all;
   }
 
   /**
@@ -426,16 +430,15 @@ final class Locks {
       }
       save(row);
       if (row.isFull()) {
-        parkFirstLanes(home, lacksOffer);
+        parkFirstLanes(allLanes(row.wanting > 0), home, lacksOffer);
       } else if (lacksOffer) {
         show(home);
       }
     }
 
-    private void parkFirstLanes(TaskQueue home, boolean lacksOffer) {
+    private void parkFirstLanes(LockLanes all, TaskQueue home, boolean lacksOffer) {
       int most = budget.earnLanesOfLock();
       boolean isOfferOwed = lacksOffer;
-      Lanes all = allLanes();
       IndexEntry front = all.ceiling(Rank.LOWEST, Long.MAX_VALUE);
       for (int seen = 0; front != null && seen < most; seen++) {
         long number = front.rank().queue();
@@ -511,10 +514,10 @@ final class Locks {
         return;
       }
       row.mayHaveParked |= row.isFull() && reopening.remove(zone, name);
-      if (isBlank()) {
-        rows.create(key, row);
-      } else {
+      if (row.isCached()) {
         rows.put(key, row);
+      } else {
+        rows.create(key, row);
       }
     }
 
@@ -577,7 +580,7 @@ final class Locks {
       LockQueue.Front shown = shown(queue);
       lane(queue).add(lanes, task);
       urgency.noteAdded(
-          lanes, queue, task.rank(), /* mayBeNewLane= */ shown == null || wantingCount() > 0);
+          lanes, queue, task.rank(), /* mayBeNewLane= */ shown == null || isWantedJointlyIn(queue));
       offerOrBlock(queue, task, shown);
     }
 
@@ -772,11 +775,16 @@ final class Locks {
     }
 
     LockQueue lane(TaskQueue queue) {
-      return new LockQueue(allLanes(), queue);
+      return new LockQueue(allLanes(isWantedJointlyIn(queue)), queue);
     }
 
-    private Lanes allLanes() {
-      return new Lanes(indexes, lanes, wantingCount() == 0 ? null : jointLanes());
+    /** It may err towards true. Asking the queue first spares a plain lock a look-up. */
+    private boolean isWantedJointlyIn(TaskQueue queue) {
+      return queue.withSeveralLocks > 0 && wantingCount() > 0;
+    }
+
+    private LockLanes allLanes(boolean mayHaveJoint) {
+      return new LockLanes(indexes, lanes, mayHaveJoint ? jointLanes() : null);
     }
 
     private Key jointLanes() {

@@ -472,6 +472,6 @@ final class Runs {
     if (taskCount > 1) {
       indexes.noteEmpty(Keys.parkedLanes(queue.zone, lock));
     }
-    return new LockQueue(new Lanes(indexes, lanes, /* joint= */ null), queue);
+    return new LockQueue(new LockLanes(indexes, lanes, /* joint= */ null), queue);
   }
 }

@@ -236,7 +236,11 @@ final class TaskCodec implements RowCodec<Task> {
   }
 
   private static int heapBytes(Task task, TaskLocks locks) {
-    return 96 + locks.names.stream().mapToInt(lock -> heapBytesOfLock(task, lock)).sum();
+    int bytes = 96;
+    for (Name lock : locks.names) {
+      bytes += heapBytesOfLock(task, lock);
+    }
+    return bytes;
   }
 
   private static int heapBytes(@Nullable String text) {

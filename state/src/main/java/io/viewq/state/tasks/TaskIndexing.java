@@ -246,8 +246,8 @@ final class TaskIndexing {
       tables.offers().offer(queue, task.claimRank(), task.key);
     } else if (task.hasSeveralLocks()) {
       tables.locks().allOf(task).forEach(lock -> keepOutOfRuns(tables, lock));
+      KeptLocks.count(tables, queue, 1); // A lane looks for such tasks only if its queue has any.
       tables.locks().branches.add(queue, task);
-      KeptLocks.count(tables, queue, 1);
     } else {
       tables.locks().of(task).addWaiting(queue, task.offer());
     }

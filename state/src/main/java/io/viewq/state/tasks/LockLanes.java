@@ -9,9 +9,9 @@ import org.jspecify.annotations.Nullable;
  * rest without walking past them.
  *
  * @param sole the index of the tasks that need no other lock
- * @param joint that of the others, or null if no such task wants the lock
+ * @param joint that of the others, or null if the lanes in question have none
  */
-record Lanes(Indexes indexes, Key sole, @Nullable Key joint) {
+record LockLanes(Indexes indexes, Key sole, @Nullable Key joint) {
   /** Returns the first entry at or above the rank that is ready by that time. */
   @Nullable IndexEntry ceiling(Rank from, long millis) {
     IndexEntry entry = indexes.ceiling(sole, from, millis);
