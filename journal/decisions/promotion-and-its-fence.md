@@ -68,7 +68,9 @@ Three seeds recovered the directory from before the promotion, and it acted befo
 
 A node counts as heard only once the map has all that it knows, so the marks that hold back new groups serve here too. Only the nodes of the standby's host are awaited, and during a switch those of both places. To await all would let any dead node hold these splits up. Reseating the child with its parent, as the promotion is taken back, had been tried for the second seed, and did not mend it.
 
-That rule still read the standby from the recovered map. A directory from before the standby, or before its host, cannot know whom to wait for, and a scripted history showed the 410 again. So a site's node now doubts a later era while any node is unheard, or while it keeps a map that the directory lacks. Doubting in every site's group at all times was rejected: after a site is added, a robot's session from the former group looks like a later era, and would get 503 for as long as the uplink is down. The splits keep the narrower rule, since they only wait.
+That rule still read the standby from the recovered map. A directory from before the standby, or before its host, cannot know whom to wait for, and a scripted history showed the 410 again. So a site's node now doubts a later era while any node is unheard, or while it keeps a map that the directory lacks. The splits keep the narrower rule, since they only wait.
+
+Groups without a standby were at first still exempt at other times, for fear that a session from before a site was added would look like a later era. That guess was wrong, since a new site's positions begin above its zones' former numbers. And once the checker no longer went by the node's own map, seed 5000000181 showed a site that was cut off before it had heard of its standby. So every site's group now looks at each request, which also covers a site that is replaced.
 
 A promotion was also taken back only if the directory knew all its nodes and groups. That had looked like a loss of convenience. But after a keeper was replaced, or a zone split off, the adoption took the promotion's era without its fence, so `resume` needed no word while the old side served. Two scripted histories showed it. The adoption now restores the fence after the nodes and groups, and judges "recovered since" by the map from before. Until then the new side keeps its own map.
 

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.viewq.cluster.topology.Fence;
 import io.viewq.cluster.topology.Fences;
+import io.viewq.cluster.topology.Standbys;
 import io.viewq.group.NodeId;
 import io.viewq.simulator.cluster.Node;
 import io.viewq.simulator.core.Trace;
@@ -16,7 +17,7 @@ import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 
-/** A recovered directory lacks a promotion, and also a node or group that this names. */
+/** The directory, or the old side, knows less than a promotion rests on. */
 final class ForgottenPromotionScenariosTest {
   private static final String ZONE = SITE + "-dock";
   private static final int PATIENCE_MILLIS = 60_000;
@@ -44,6 +45,21 @@ final class ForgottenPromotionScenariosTest {
         "it has moved", PATIENCE_MILLIS, () -> !operator.map().replicasOf(group).contains(keeper));
 
     forgetAndRequireBack(fence);
+  }
+
+  @Test
+  void aSiteThatHasNeverHeardOfItsStandbyEndsNoSessionOfTheNewSide() {
+    machines.cutOff(old);
+    story.addStandby(REPLICAS);
+    story.recover(story.promote(HOST).orElseThrow());
+
+    machines.await(
+        "many robots stray",
+        2 * PATIENCE_MILLIS,
+        () ->
+            machines.world.trace().reached().getOrDefault("later session at the old side", 0L) > 3);
+
+    assertThat(old).allMatch(it -> Standbys.sitesOf(it.running().orElseThrow().map()).isEmpty());
   }
 
   private Fence promote() {
