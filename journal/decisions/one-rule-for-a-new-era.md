@@ -41,6 +41,17 @@ The first view has a new cause, which 0.4.0 cannot decode, and old recoveries in
 
 No recovery skips the quarantine. Whenever the disks can show that nothing is lost, an ordinary flush serves without one.
 
+## A tail that others have decided otherwise
+
+A model's check under load recovered a group from a sequencer that had been cut off. Its last entries had never been stable, and the lost majority had given the same operation IDs other results. A retry then got the survivor's result, and an aborted cancel took effect. The kept position was 3090, where the histories had parted at 3081.
+
+| option | why not |
+|---|---|
+| Drop what the survivor did not know to be stable | A follower learns that last, so every recovery would lose acknowledged work that it has |
+| Keep those entries, but answer `session_expired` for them | The first view would have to carry the position, and the aborted operation would still take effect. It helps only a client that retries after it was answered. One that was not answered is told what the surviving history holds |
+
+So it is an assumption, and `recover` says so before it asks.
+
 ## Adoption
 
 A group that is adopted from a second owner has lost nothing of its own, so it was first left out. A trial then gave one pallet to two robots, the second with token 11 after one of sixteen digits. A log entry that only quarantines would have needed its own rules for tokens, sessions and later eras. Instead the map requires an era above the second owners', and the usual flush begins it. The duty is judged by the lineup's era, not the epoch's: a failed flush can leave a later, ordinary one in the new era without its first view.

@@ -51,6 +51,7 @@ public final class RecoverCommand implements Callable<Integer> {
       is listed. If a newer one is on a missing node, its operations are lost for good: completed
       tasks can come back, and so can one that a device is carrying out. So all sessions end, and no
       task is given out until you have checked the floor and run 'viewq resume'.
+      A log from a node that was cut off may also end with operations that were never acknowledged.
       A revocation that only the missing nodes know holds again once one of them is back.
       Make sure first that the missing nodes are stopped, and not just cut off.
       """;

@@ -12,12 +12,14 @@ import io.viewq.group.NodeId;
 import io.viewq.group.View;
 import io.viewq.group.flush.Consent;
 import io.viewq.group.message.Message;
+import io.viewq.protocol.testing.KnownIssue;
 import io.viewq.protocol.wire.ClaimedTask;
 import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.protocol.wire.FailureCause;
 import io.viewq.protocol.wire.OpenSession;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
+import io.viewq.protocol.wire.TaskState;
 import io.viewq.simulator.clients.Queues;
 import io.viewq.simulator.cluster.Interception;
 import io.viewq.simulator.cluster.Node;
@@ -50,6 +52,35 @@ final class EraScenariosTest extends SplitStory {
     assertThat(story.send(enqueue, B).awaitError()).isEqualTo(ErrorCode.SESSION_EXPIRED);
     assertThat(story.resolve(claim, B).awaitError()).isEqualTo(ErrorCode.SESSION_EXPIRED);
     story.finish();
+  }
+
+  @Test
+  @KnownIssue("a survivor's last entries look the same whether or not a majority had them")
+  void aRecoveryFromASequencerThatWasCutOffKeepsWhatTheOthersHadDecidedOtherwise() {
+    story.runFor(ofSeconds(1));
+    assertThat(story.sequencer()).contains(A);
+    Operation claim = robot.prepare(Verbs.claim());
+    Operation aborted = manager.prepare(Verbs.enqueue(Queues.PUT, Verbs.task("aborted")));
+    story.partition(A);
+    story.send(claim, A);
+    story.send(aborted, A);
+    story.runFor(ofSeconds(3));
+    story.crash(A);
+    Reply resolved = story.resolve(aborted, B).await();
+    assertThat(resolved.hasResolved() && !resolved.getResolved().hasOriginal()).isTrue();
+    succeed(manager, B, Verbs.enqueue(Queues.PICK, Verbs.task("urgent").setPriority(-9)));
+    assertThat(story.send(claim, B).await().getClaims().getTasks(0).getId()).isEqualTo("urgent");
+
+    story.dismissCheckers();
+    story.wipe(B, C);
+    story.mend();
+    story.start(A, B, C);
+    story.runFor(ofSeconds(3));
+    assertThat(story.node(A).recover(0, Consent.TO_NEWEST_LOG)).isTrue();
+    awaitWhole();
+
+    assertThat(story.send(claim, B).await().getClaims().getTasks(0).getId()).isEqualTo("first");
+    assertThat(story.stateOf("aborted", B)).isEqualTo(TaskState.READY);
   }
 
   @Test
