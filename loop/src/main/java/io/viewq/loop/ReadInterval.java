@@ -35,8 +35,8 @@ public final class ReadInterval {
 
   private static final long BUSY_NANOS = MICROSECONDS.toNanos(1_000);
 
-  /** A millisecond more would save under a tenth of the CPU, and add that time to every wait. */
-  private static final long VERY_BUSY_NANOS = MICROSECONDS.toNanos(2_400);
+  /** 2.4 ms would save a twentieth of the CPU, and add about 0.6 ms to every wait. */
+  private static final long VERY_BUSY_NANOS = MICROSECONDS.toNanos(1_800);
 
   private record Sample(long atMillis, long requests, long intervalNanos) {}
 

@@ -31,7 +31,7 @@ final class ReadIntervalTest {
     assertThat(after(1, ReadInterval.BUSY_REQUESTS - 1)).isZero();
     assertThat(after(1, ReadInterval.BUSY_REQUESTS)).isEqualTo(700_000);
     assertThat(after(1, ReadInterval.VERY_BUSY_REQUESTS - 1)).isEqualTo(700_000);
-    assertThat(after(1, ReadInterval.SATURATED_REQUESTS - 1)).isEqualTo(2_100_000);
+    assertThat(after(1, ReadInterval.SATURATED_REQUESTS - 1)).isEqualTo(1_500_000);
     assertThat(after(1, ReadInterval.SATURATED_REQUESTS)).isZero();
     assertThat(after(1, 10)).isZero();
   }
