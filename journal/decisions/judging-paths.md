@@ -101,6 +101,9 @@ In the second run the host kept the cores waiting for 110 s in all. Its slowest 
 `slow-disk` gave 98 ms in the first 5 s, and the groups were handed over at 5.5 s. Exactly two operations were slow after that, 436 and 355 ms, both in the busiest group. Neither was a late call, so they were wake-ups of idle devices.
 By the code, their claims were still parked at the slow node, whose feed stops once a window of entries is unsynced. That was not confirmed. Telling clients to doubt every node that is behind would hedge all long polls during each bulk load, so it was left.
 
+**What stops 250 ms.** A link that carries half of its load lags by the least limit of 60 ms only after 120 ms, and the flush then takes 40 more. What is left must serve the calls that queued. A lower limit would come sooner, but [bursts of lag](starved-nodes.md#a-node-says-that-it-is-starved) already caused most takeovers on real machines.
+For the slow disk, the former sequencer could pass its parked claims on, as a replica that is moving away does. That was not built, since the cause is unconfirmed.
+
 ## What only a trial can tell
 
 Three cases stay worse than with the speed trials: a narrow link that carries only large writes, a network that is narrow for all, and a narrow link that looks well while it is idle.

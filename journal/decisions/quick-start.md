@@ -120,3 +120,30 @@ The nodes spent 82 on applying, 80 on compiling, 32 on clients, 28 on handshakes
 A later build took **22.7 s**, and 20.8 s as `power-cut`, in one trial each. Its host withheld 45 core-seconds, and it had a new apply path and an ordering thread that worked on a beat, which has since been taken out.
 Its handshakes cost as little as before, but its groups then served 40,000 to 55,000 operations a second where they had served 60,000 to 70,000, and the busiest came last. Which difference did that is not known.
 Neither this run nor that of 16.1 s reached the bench's final comparison of counts. Each answer was checked as it came.
+
+## A third of it is the optimising compiler
+
+These are four trials of `power-cut` in a row on one cluster, with a million tasks on 32 quiet cores. The host withheld 50 core-seconds in all. The run was ended before its final comparison of counts.
+
+| the nodes' options | listening, s | longest wait, s | nodes' core-seconds of C2; applying; handshakes |
+|---|---|---|---|
+| As they are | 5.1; 5.2 | **16.3; 17.4** | 60 and 74; 75 and 102; 25 and 26 |
+| `Tier3DelayOn=0` and `Tier3DelayOff=0`, so that code is profiled only while C2 has no queue | 5.2 | 16.0 | 59; 82; 24 |
+| `TieredStopAtLevel=1`, which also makes all three compiler threads C1's | 3.9 | **11.7** | 0; 60; 18 |
+
+So a node that neither profiled nor optimised until its arrears were gone would meet the 15 s. I found no supported way to begin later:
+
+| option | why not |
+|---|---|
+| Only C1, for good | It gives up the peak throughput for the sake of one moment |
+| Exclude C2 by a directive, and lift that | By my memory of the JVM's source, an excluded method stays so. Not tried |
+| Lower the C2 threads' priority at first | Without a privilege it cannot be raised again, and a saturated node would never be compiled |
+| The second row | One trial is within the first row's spread, and its cost to a cold node's throughput was not measured |
+
+A JDK whose ZGC can load profiles from the cache would remove most of this.
+
+## On five small machines
+
+Servers of four cores, of which about 2.4 were the node's, took **80 s** after a power cut with 28 million tasks, in one run. They were 70 to 90% busy at 30,000 operations a second before it, and 90 to 98% after.
+The busiest group's sequencer had replayed about 23 s after the cut. Followers replay last, and took up to 80 s. But the calls that were due in the first seconds waited 37 to 69 s at all five load machines, so replay was not their limit.
+A node's handshake threads had about a fifth of a core, and the arrears shrank only by what little CPU was left. Meanwhile busy groups handed over 83 times for lagging in applying, which cannot help where all nodes lag. What those handovers cost was not measured.
