@@ -76,6 +76,29 @@ A promotion was also taken back only if the directory knew all its nodes and gro
 
 The directory's own group has no grants, and neither has a group at level 2, so the real disks can still serve in the era of a paused recovery. By reading, two histories then need those disks to return during the recovery and be lost again, which the assumption about `recover` rules out. It was not reproduced, and is left.
 
+### A copy that has missed an era
+
+Of 4,030 further seeds, 6 failed. One was the product's fault.
+
+| seeds | what happened | now |
+|---|---|---|
+| 5000101489 | A keeper heard of neither an undoing nor its discard. The next promotion went on from that discarded history, and reported its position. Tasks before that position were missing, and `gap` would not have listed them | The fence records the era that it replaced, and the report names the era that it went on from. If that is earlier, the kept position is 0 |
+| 5000100623, 5000100995, 5000101571, 5000103683 | The checker's fault. A zone was split off, and its new group then lost every disk in reach and was begun empty. The checker excused that only in the task's first group | It follows the zone through splits |
+| 5000101528 | The checker's fault. It asked an old side that had yet to hear of its fence | It asks the nodes whose map has the fence |
+
+The same holds for a copy from before a site's own `recover`. Refusing such a copy was the other option, but it may be all that is left. The true parting point is known only to the old side, which may be gone.
+
+### Found by later seeds
+
+| seed | what happened | now |
+|---|---|---|
+| 5000200210 | The site was cut off before it heard of its standby, and answered the new side's session with 410. The first guess was another gap, found by reading: a replica serves on between the directory's answer and the saving of that map | Every site's groups doubt later eras, and do so while the map has a later era than the replica |
+| 5000200038 | A zone had left the promoted site for the host, which was then cut off. An undoing took the zone back, and the host answered 410, since the group had no standby | It doubts later eras in every group that an undoing could take |
+| 5000200304, 5000203841 and others | In a switch the old site has keepers too. One pulled the new era before it heard of the promotion, or while the directory had forgotten that. Its copy then outranked the old data, so an undoing undid nothing | Such a copy is set aside once the map has the fence |
+| 5000206933 | The old side got a split and its fence in one map. It served until that was on its disks, logged the split, and dropped the zone's rows, which an undoing then lacked. Forking there instead did not mend it | An old side takes no zones from such a map |
+| 5000204669 | A keeper took a split's entry before it had prepared the fork, and before its own map had decided the split. The zone had no copy when the site was lost | It stops taking entries as soon as one replica is prepared. A keeper that gets no maps at all still copies the child anew |
+| 5000203297, 5000205327 | The simulated operator's faults. It waited for a removed node to delete its data, and cut the power of a group's second seat of three | It does neither |
+
 ## Measured
 
 Of the seeds 5000000000 to 5000001499, 1,497 passed, in 406 s on five threads. At over a CPU-second each, the goal of 50,000 was not reached. The three that failed are explained above. With their fixes, they and the first 80 seeds pass. The rest were not run again.

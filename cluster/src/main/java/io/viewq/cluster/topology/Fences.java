@@ -63,7 +63,7 @@ public final class Fences {
 
   /**
    * Whether a copy in that era, on that node, is of the side that has taken the group from the
-   * node's site. It can have been pulled only while the directory had forgotten the promotion.
+   * node's site. A keeper there may have pulled it before it heard of the promotion.
    */
   public static boolean isOfNewSide(Topology map, NodeId node, int group, long era) {
     String place = map.find(node).map(Member::site).orElse("");

@@ -136,15 +136,18 @@ public final class HostedCopy implements KeptCopy {
     return isHeld || store.isBehind();
   }
 
+  /** Says whether it is to take nothing for now. */
+  void hold(boolean mustWait) {
+    isHeld = mustWait;
+  }
+
   /**
    * Runs the timers.
    *
    * @param obstacle what keeps all of the node's copies from taking anything
-   * @param mustWait whether it is to take nothing for now
    */
-  void tick(Optional<String> obstacle, boolean mustWait) {
+  void tick(Optional<String> obstacle) {
     nodeObstacle = obstacle;
-    isHeld = mustWait;
     copy.tick();
     if (!isTickDue.getAndSet(true)) {
       execute(

@@ -1,9 +1,11 @@
 package io.viewq.node.host;
 
+import io.viewq.cluster.topology.Fences;
 import io.viewq.cluster.topology.MapChange;
 import io.viewq.cluster.topology.Topology;
 import io.viewq.cluster.topology.ZoneSets;
 import io.viewq.group.Checkpoint;
+import io.viewq.group.NodeId;
 import io.viewq.node.directory.MapSource;
 import io.viewq.protocol.wire.TaskState;
 import io.viewq.rows.Changes;
@@ -26,6 +28,7 @@ final class MapZones implements ZoneSource {
   private static final Logger LOG = LoggerFactory.getLogger(MapZones.class);
 
   private final int group;
+  private final NodeId self;
   private final NodeDisk disk;
   private final MapSource maps;
   private final ReplicaTap tap;
@@ -33,10 +36,12 @@ final class MapZones implements ZoneSource {
   private volatile ZoneSet owned = ZoneSet.ALL;
   private @Nullable Topology read;
   private ZoneSet wanted = ZoneSet.ALL;
+  private boolean isOldSide;
 
   MapZones(int group, HostContext node, Splitter splitter) {
     this.splitter = splitter;
     this.group = group;
+    this.self = node.self();
     this.maps = node.directory();
     this.disk = node.storage();
     this.tap = node.tap();
@@ -54,8 +59,10 @@ final class MapZones implements ZoneSource {
     if (map != read) {
       read = map;
       wanted = ZoneSets.wanted(map, group);
+      isOldSide = Fences.keepsDataOf(map, group) && !map.group(group).assignment().names(self);
     }
-    return wanted;
+    // Until it is fenced, the old side of a promotion must not give the new side's splits its rows.
+    return isOldSide ? owned : wanted;
   }
 
   @Override

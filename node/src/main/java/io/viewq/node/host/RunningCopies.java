@@ -131,6 +131,7 @@ public final class RunningCopies {
   void follow(Topology saved) {
     map = saved;
     covered = Standbys.groupsKeptBy(map, node.self());
+    prepareForks();
     work.follow(map, copies.values());
     keepTicking();
   }
@@ -192,7 +193,7 @@ public final class RunningCopies {
   private boolean tick() {
     Set<Integer> before = Set.copyOf(copies.keySet());
     List.copyOf(copies.values()).forEach(this::endIfUnwanted);
-    Set<Integer> held = prepareForks();
+    prepareForks();
     for (int group : covered) {
       if (!isMovingHere(group)
           && !copies.containsKey(group)
@@ -205,7 +206,7 @@ public final class RunningCopies {
       work.follow(map, copies.values());
     }
     Optional<String> obstacle = obstacle();
-    copies.values().forEach(copy -> copy.tick(obstacle, held.contains(copy.group())));
+    copies.values().forEach(copy -> copy.tick(obstacle));
     isTicking = !covered.isEmpty() || !copies.isEmpty();
     return isTicking;
   }
@@ -343,9 +344,10 @@ public final class RunningCopies {
    * Keeps a copy of the rows for each fork that is still to come here. A fork without one would
    * hold up the store's writes for the node's own groups too.
    *
-   * @return the parents that must take no entries yet, since one of those may be the split
+   * <p>A parent without one takes no entries once a replica has its own. The split may then be in
+   * the log before the map that decides it is here, and the child's zones would have no copy.
    */
-  private Set<Integer> prepareForks() {
+  private void prepareForks() {
     Set<Integer> held = new HashSet<>();
     Forks forks = node.storage().forks();
     for (GroupSplit split : map.splits()) {
@@ -355,7 +357,7 @@ public final class RunningCopies {
       } else if (parent != null && isToFork(parent, split)) {
         forkable.computeIfAbsent(split.child(), _ -> parent.copy().completeAtMillis());
         if (!forks.prepare(split.parent(), split.child())
-            && split.isDecided()
+            && (split.isDecided() || !split.copied().isEmpty())
             && forks.failedCopies(split.parent(), split.child()) == 0) {
           held.add(split.parent());
         }
@@ -363,7 +365,7 @@ public final class RunningCopies {
         forks.discard(split.parent(), split.child());
       }
     }
-    return held;
+    copies.values().forEach(copy -> copy.hold(held.contains(copy.group())));
   }
 
   private boolean isToFork(HostedCopy parent, GroupSplit split) {

@@ -58,6 +58,7 @@ public final class Node {
   final Stores stores;
   boolean mayFailToApply;
   private boolean hasRoomForCopies = true;
+  private int copyDelayMillis;
   private final NodeId id;
 
   /** What the node has heard from the registry. It is on the disk, and shares that disk's fate. */
@@ -234,6 +235,15 @@ public final class Node {
   /** Sets whether there is room to begin a copy for a split. */
   public void allowCopies(boolean isAllowed) {
     hasRoomForCopies = isAllowed;
+  }
+
+  /** Has each such copy take that much longer. */
+  public void delayCopies(int millis) {
+    copyDelayMillis = millis;
+  }
+
+  int copyDelayMillis() {
+    return copyDelayMillis;
   }
 
   boolean hasRoomForCopies() {

@@ -40,7 +40,8 @@ final class SimulatedForks implements Forks {
     failingSinceMillis.remove(child);
     return nowMillis
         >= levelAtMillis.computeIfAbsent(
-            child, _ -> nowMillis + node.dice.spread(1, LONGEST_COPY_MILLIS));
+            child,
+            _ -> nowMillis + node.copyDelayMillis() + node.dice.spread(1, LONGEST_COPY_MILLIS));
   }
 
   @Override

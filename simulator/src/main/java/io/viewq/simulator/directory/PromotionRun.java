@@ -183,10 +183,11 @@ public final class PromotionRun {
     for (int strikes = dice.chance(0.4) ? dice.between(1, 3) : 0; strikes > 0; strikes--) {
       machines.runFor(dice.spread(1, 300));
       Node heir = dice.pick(heirs);
-      // A power cut would leave a group that has a seat at the lost site with one voter of three.
+      // A power cut would leave a group that has a seat at the lost site, or is about to, with one
+      // voter of three.
       Topology map = operator.map();
       if (map.groupsOf(heir.name()).stream()
-          .flatMap(it -> map.replicasOf(it).stream())
+          .flatMap(it -> map.group(it).assignment().nodes().stream())
           .anyMatch(lost::contains)) {
         heir.crash();
       } else {

@@ -192,7 +192,7 @@ final class PromotionStory {
     var _ = operator.change(new MapChange.VouchForFence(SITE, operator.map().version()));
   }
 
-  /** Returns once no machine in reach has old data. */
+  /** Returns once no member in reach has old data. No map reaches a removed node. */
   void discard() {
     machines.await(
         "the old data is discarded",
@@ -204,7 +204,10 @@ final class PromotionStory {
     machines.await(
         "the old data is deleted",
         PATIENCE_MILLIS,
-        () -> machines.inReach().stream().noneMatch(PromotionStory::hasOldData));
+        () ->
+            machines.inReach().stream()
+                .filter(it -> Operator.isIn(operator.map(), it))
+                .noneMatch(PromotionStory::hasOldData));
   }
 
   private static boolean hasOldData(RunningNode node) {

@@ -287,11 +287,31 @@ final class PromotionScenariosTest {
   }
 
   @Test
+  void aKeeperThatIsSlowToPrepareASplitStillHasTheZoneWhenTheSiteIsLost() {
+    List<Node> keepers = story.machinesAt(HOST);
+    keepers.forEach(it -> it.delayCopies(10_000));
+    old.getLast().delayCopies(3_000);
+    assertThat(operator.move(ZONE, "")).isTrue();
+    machines.runFor(2_000);
+    assertThat(split().isDecided()).isFalse();
+    keepers.forEach(it -> it.setCutFromRegistry(true));
+    machines.await("the child serves", 60_000, () -> operator.map().showsFounded(split().child()));
+    machines.runFor(1_000);
+    machines.cutOff(old);
+    keepers.forEach(it -> it.setCutFromRegistry(false));
+
+    story.recover(story.promote(HOST).orElseThrow());
+
+    story.requireKept(copied);
+  }
+
+  @Test
   void aCopyThatHasMissedAnEraVouchesForNoPosition() {
     Fence first = promoteWhileCutOff();
     story.story.reunite();
     story.awaitConfirmed(first);
     List<Node> keepers = story.machinesAt(HOST);
+    Enqueued discarded = story.enqueuedIn(ZONE, it -> it.era() > 0).getFirst();
     keepers.forEach(Node::crash);
     story.recover(story.promote(SITE).orElseThrow());
     story.vouch();
@@ -300,11 +320,13 @@ final class PromotionScenariosTest {
     awaitEnqueue();
 
     machines.cutOff(old);
+    keepers.forEach(it -> it.setCutFromRegistry(true));
     keepers.forEach(Node::start);
-    machines.runFor(5_000);
     Fence last = story.promote(HOST).orElseThrow();
+    keepers.forEach(it -> it.setCutFromRegistry(false));
     story.recover(last);
 
+    story.require(discarded, /* isServed= */ true, "it went on from another history");
     story.requireKeptAsTold(last);
     assertThat(story.latest(last).group(group).orElseThrow().keptTo()).isZero();
   }
