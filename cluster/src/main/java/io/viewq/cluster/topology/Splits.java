@@ -155,7 +155,7 @@ record Splits(ClusterConfig cluster) {
             && Placement.without(parent.replicas(), split.copied()).stream()
                 .flatMap(node -> map.find(node).stream())
                 .noneMatch(Member::takesReplicas)
-            && !UnheardNodes.mayKnowOfPromotion(map, split.parent());
+            && !UnheardNodes.mayKnowOfPromotion(map);
     if (isReady && parent.assignment().isSettled()) {
       Placement child = Placement.at(parent.replicas()).towards(map.group(split.child()).target());
       return place(map.with(split.decided()), split.child(), child);

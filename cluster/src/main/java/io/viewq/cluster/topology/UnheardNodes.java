@@ -1,7 +1,5 @@
 package io.viewq.cluster.topology;
 
-import static java.util.Objects.requireNonNull;
-
 import io.viewq.group.NodeId;
 import java.util.Collection;
 import java.util.List;
@@ -39,23 +37,12 @@ public final class UnheardNodes {
   }
 
   /**
-   * Whether any of them is where the group may have been promoted to. A switch that is under way
-   * can be promoted either way, so both places count.
+   * Whether any of them may be where a group has been promoted to. That is any site, since the
+   * directory may have forgotten the standby too.
    */
-  public static boolean mayKnowOfPromotion(Topology map, int group) {
-    return in(map).stream()
-        .map(node -> map.member(node).site())
-        .distinct()
-        .anyMatch(
-            place ->
-                Standbys.sitesOf(map).stream()
-                    .filter(site -> mayBePromotedTo(place, site))
-                    .anyMatch(site -> Standbys.covers(map, site.name(), group)));
-  }
-
-  private static boolean mayBePromotedTo(String place, Site site) {
-    Standby standby = requireNonNull(site.standby());
-    return place.equals(standby.host()) || (standby.switching() && place.equals(site.place()));
+  public static boolean mayKnowOfPromotion(Topology map) {
+    return map.level() >= Standby.LEVEL
+        && in(map).stream().anyMatch(node -> !map.member(node).site().isEmpty());
   }
 
   /** Says what they may know, and what to do about that. */

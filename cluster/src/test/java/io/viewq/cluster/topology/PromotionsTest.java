@@ -209,7 +209,7 @@ class PromotionsTest {
   }
 
   @Test
-  void aSplitWaitsOnlyForThoseUnheardNodesThatMayKnowOfAPromotion() {
+  void aSplitWaitsForTheUnheardNodesOfAnySiteSinceAStandbyMayBeForgottenToo() {
     cluster.make(new MapChange.Halve(2, 0, 0));
     int child = cluster.map.splits().getFirst().child();
     cluster.map = UnheardNodes.marking(cluster.map, List.of(new NodeId(4), keepers.getFirst()));
@@ -218,6 +218,9 @@ class PromotionsTest {
     assertThat(cluster.map.splits().getFirst().isDecided()).isFalse();
 
     cluster.make(new MapChange.Started(keepers.getFirst()));
+    assertThat(cluster.map.splits().getFirst().isDecided()).isFalse();
+
+    cluster.make(new MapChange.Started(new NodeId(4)));
     assertThat(cluster.map.splits().getFirst().isDecided()).isTrue();
   }
 

@@ -62,6 +62,27 @@ final class ForgottenPromotionScenariosTest {
     assertThat(old).allMatch(it -> Standbys.sitesOf(it.running().orElseThrow().map()).isEmpty());
   }
 
+  @Test
+  void aDirectoryThatHasForgottenTheStandbyDecidesNoSplitThatThePromotionCalledOff() {
+    story.addStandby(REPLICAS);
+    assertThat(operator.halve(operator.map().zones().groupOf(ZONE), 1)).isTrue();
+    assertThat(operator.awaitSettled(PATIENCE_MILLIS)).isTrue();
+    assertThat(story.awaitCopied()).isNotEmpty();
+    assertThat(operator.move(ZONE, SITE)).isTrue();
+    machines.runFor(10);
+    machines.cutOff(old);
+    story.recover(story.promote(HOST).orElseThrow());
+
+    story.story.forget(before, Set.of());
+    machines.reunite();
+    machines.cutOff(story.machinesAt(HOST));
+    machines.runFor(15_000);
+
+    assertThat(operator.map().splits()).hasSize(2).last().matches(it -> !it.isDecided());
+    story.story.reunite();
+    assertThat(operator.map().splits().getLast().isCalledOff()).isTrue();
+  }
+
   private Fence promote() {
     story.addStandby(REPLICAS);
     assertThat(story.awaitCopied()).isNotEmpty();

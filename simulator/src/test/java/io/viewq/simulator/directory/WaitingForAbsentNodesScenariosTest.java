@@ -22,7 +22,7 @@ final class WaitingForAbsentNodesScenariosTest {
   private final World world = new World(1, Trace.Printing.NONE);
 
   @Test
-  @KnownIssue("any one node of the host may be the only one that knows of a promotion")
+  @KnownIssue("any one node of a site may be the only one that knows of a promotion")
   void aSplitThatWasUnderWayAtARecoveryWaitsForEveryNodeOfTheHost() {
     PromotionStory story = new PromotionStory(world, "");
     story.addStandby(REPLICAS);
