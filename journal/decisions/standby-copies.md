@@ -35,6 +35,7 @@ Nothing makes a copy serve yet. But a copy hands its store to a replica when its
 
 ## Not closed
 
+- A keeper that gets no map during a split takes its entry unprepared. The child's zones then have no copy until they are copied whole, and the standby shows as `copying`.
 - A snapshot resumes after a cut, but not after a restart of either node.
 - A load that outruns the spool's thread costs a whole copy.
 - A copy whose digests differ is taken again once in a process's life. After that it stops.

@@ -1,7 +1,7 @@
 # A standby behind a poor uplink
 
 At 5,000 operations a second, behind 90 ms, 20 Mbit/s and 1% loss, a standby's lag was 0.6 to 0.7 s at p99. The target is 1 s.
-The site's claims missed their target beside a standby, and a switch met its own in some runs only.
+The site's claims are not shown to meet their target beside a standby, and a switch met its own in some runs only.
 
 ## Method
 
@@ -34,7 +34,28 @@ One run of `--scenario standby --servers 3 --trials 2 --duration 6s --warmup 25s
 | full | 27.2 ms | 79.1 ms |
 
 During the first copy it was 105 ms. The lag's p99 was 662 and 714 ms, and all 928,264 answers were right.
-The cause is not known. The keepers shared the site's machine, and its host was contended: the virtual cores waited 1,244 s in a run of 211 s.
+The keepers shared the site's machine, and its host was contended: the virtual cores waited 1,244 s in a run of 211 s.
+
+The same command was run once more, at 92fca44d, with each thread's CPU time read every second. The virtual cores waited 470 s in 210 s.
+
+| In this order, the standby is | claim p99, ms | cores of the site's 3 nodes | of the keepers | stolen by the host |
+|---|---|---|---|---|
+| absent | 6.4 | 3.9 | 0.4 | 1.7 |
+| being copied | 18.4 | 3.6 | 1.5 | 0.5 |
+| current | 31.0 | 3.8 | 1.7 | 0.9 |
+| stalled | 25.3 | 3.9 | 0.0 | 0.4 |
+| catching up | 37.4 | 4.1 | 1.5 | 1.6 |
+| full | 7.9 | 3.7 | 0.6 | 0.4 |
+| current | 7.5 | 3.5 | 1.2 | 0.5 |
+| stalled | 5.1 | 3.2 | 0.0 | 0.1 |
+| catching up | 14.4 | 3.8 | 1.4 | 0.5 |
+| full | 9.4 | 3.4 | 0.5 | 0.2 |
+| absent | 8.5 | 3.5 | 0.7 | 0.2 |
+
+- A standby costs the site's nodes no CPU that this can resolve. Their ordering threads took 1.05 to 1.16 cores in every state. The keepers take about one core more than when idle.
+- The same state differs fivefold between trials, and the two windows without a standby by a third. Windows of 6 s cannot resolve a tenth.
+- The 22 s after the first copy were slow even while the keepers were frozen. So they were slowed by the site's nodes, their disk or the host, and not by the keepers. Which of these is not known.
+- The copying and the catching up were slower than the standby's absence in all three windows, by 6 ms or more. Nothing was changed for this.
 
 ## A switch
 
@@ -42,13 +63,21 @@ The cause is not known. The keepers shared the site's machine, and its host was 
 
 | Machine | longest wait, away | home | answers |
 |---|---|---|---|
+| 32 cores, at 92fca44d | 2,116 ms | 1,264 ms | right |
 | 32 cores, at 91c63a89 | 1,353 ms | 1,145 ms | ended before the final audit |
 | 32 cores, an earlier build | 1,662 ms | 1,302 ms | right |
 | busy | 1,317 ms | 1,393 ms | right |
 | busy | 2,671 ms | 2,259 ms | right |
 | busy, load about 100 | 2,486 ms | 12,911 ms | right |
 
-In the first row a switch took about 30 s, with a p99 below 0.5 s. The wait of 12.9 s began 4 s after the switch had ended, and is not explained.
+On 32 cores a switch took 30 to 38 s, with a p99 of at most 0.6 s.
+
+At 92fca44d the waits above 1.5 s came in three bursts of about 1.5 s, each while one of the three busiest groups moved, in the last 2 s before its sequencer crossed. In those views an entry is stable only once it has crossed the uplink. The views that hand the sequencer over took 0.1 s.
+Earlier samples of those connections showed unsent bytes while the uplink had room, with BBR starting up or at a window of 4 packets. So the likely cause is TCP, on one lossy connection that was idle a moment before. No remedy was tried.
+
+The wait of 12.9 s began 4 s after the switch had ended, when all replicas were at home. Answers fell to about 500 a second for 12 s, a node went silent for a moment, and the next view took 1.6 s among three local nodes.
+That points to the overloaded machine, on which the devices were then making their handshakes. Its CPU was not recorded, and the wait has not come again.
+
 With the devices behind the uplink (`standby-switch-far`), at 1,000 operations a second on a busy machine, the waits were 1,269 and 1,809 ms.
 
 ## A lost site
