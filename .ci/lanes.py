@@ -28,7 +28,8 @@ _UNKNOWN_FILE = Cost(wall_s=120, cpu_s=120)
 _FAULT_RUNS = {
     "faults": "--seed 2 --duration 2m --groups 4 --devices 40 --rate 500 --retry-window 1m",
     "moves": "--moves --seed 3 --duration 2m --groups 4 --devices 20 --rate 200 --retry-window 2m",
-    "splits": "--splits --seed 5 --groups 2 --devices 20 --rate 200 --retry-window 2m",
+    "splits": "--splits --load aisles --seed 5 --groups 2 --devices 20 --rate 200"
+    " --retry-window 2m",
 }
 
 

@@ -26,6 +26,7 @@ public final class Audit {
   public static void begin(Clients clients) {
     Setup setup = clients.cluster.setup();
     clients.settlers.forEach(Settler::audit);
+    clients.webhooks.forEach(Webhook::audit);
     for (String zone : setup.allZones()) {
       for (Request.Builder read : reads()) {
         Request request = read.setZone(zone).build();

@@ -24,6 +24,7 @@ public final class Clients {
   final Cluster cluster;
   final Dice dice;
   final List<Settler> settlers = new ArrayList<>();
+  final List<Webhook> webhooks = new ArrayList<>();
   private Habits habits;
   private int operations;
   private int attempts;

@@ -1,7 +1,6 @@
 package io.viewq.simulator.clients;
 
 import com.google.protobuf.ByteString;
-import io.viewq.protocol.Replies;
 import io.viewq.protocol.wire.Enqueue;
 import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.protocol.wire.GetTask;
@@ -10,9 +9,7 @@ import io.viewq.protocol.wire.OpenSession;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
 import io.viewq.protocol.wire.Write;
-import io.viewq.service.Caller;
 import io.viewq.simulator.check.CheckFailure;
-import io.viewq.simulator.cluster.Node;
 import java.util.function.Consumer;
 
 /**
@@ -22,7 +19,6 @@ import java.util.function.Consumer;
  */
 public final class Settler {
   private static final String TASK = "first";
-  private static final int RETRY_MILLIS = 400;
 
   private final Clients clients;
   private final String zone;
@@ -32,7 +28,7 @@ public final class Settler {
     this.clients = clients;
     this.zone = zone;
     OpenSession.Builder open = OpenSession.newBuilder().setWorker("settler").setKey("k");
-    new Step(Request.newBuilder().setOpenSession(open), this::enqueue).send();
+    send(Request.newBuilder().setOpenSession(open), this::enqueue);
   }
 
   public boolean hasEnqueued() {
@@ -42,7 +38,7 @@ public final class Settler {
   void audit() {
     if (hasEnqueued) {
       Request.Builder read = Request.newBuilder().setGetTask(GetTask.newBuilder().setTask(TASK));
-      new Step(read, reply -> require(reply.hasTask(), "a zone lost its first task")).send();
+      send(read, reply -> require(reply.hasTask(), "a zone lost its first task"));
     }
   }
 
@@ -54,7 +50,7 @@ public final class Settler {
             .setSession(opened.getSessionOpened().getSession())
             .setSeq(1)
             .setEnqueue(Enqueue.newBuilder().setQueue(Queues.PICK).addTasks(task));
-    new Step(Request.newBuilder().setWrite(write), this::enqueued).send();
+    send(Request.newBuilder().setWrite(write), this::enqueued);
   }
 
   private void enqueued(Reply reply) {
@@ -69,39 +65,7 @@ public final class Settler {
     }
   }
 
-  /** One request, which goes to one node after another until it has a final answer. */
-  private final class Step implements Caller {
-    private final Request request;
-    private final Consumer<Reply> then;
-    private boolean isOver;
-
-    Step(Request.Builder request, Consumer<Reply> then) {
-      this.request = request.setZone(zone).build();
-      this.then = then;
-      clients.noteBegun();
-    }
-
-    void send() {
-      if (!isOver) {
-        Node node = clients.dice.pick(clients.cluster.nodes());
-        int group = clients.cluster.registry().groupOf(zone);
-        node.onClientThread(() -> node.submit(group, Clients.validate(request), this));
-        clients.world.scheduler().afterMillis(RETRY_MILLIS, this::send);
-      }
-    }
-
-    @Override
-    public void reply(Reply reply) {
-      if (!isOver && !Replies.asksForRetry(reply.getFailure().getCode())) {
-        isOver = true;
-        clients.noteEnded();
-        then.accept(reply);
-      }
-    }
-
-    @Override
-    public boolean isGone() {
-      return false;
-    }
+  private void send(Request.Builder request, Consumer<Reply> then) {
+    new Retrying(clients, request.setZone(zone).build(), then).send();
   }
 }

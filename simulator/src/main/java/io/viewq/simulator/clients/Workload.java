@@ -43,12 +43,12 @@ public final class Workload {
     readsEvents = false;
   }
 
-  /** Has its devices use several locks and capacities, once the cluster's level allows that. */
+  /** Has its devices use several locks and capacities, and adds a {@link Webhook}, once the cluster's level allows that. */
   public void addAisles() {
     wantsAisles = true;
   }
 
-  private boolean hasAisles() {
+  boolean hasAisles() {
     if (!wantsAisles) {
       return false;
     }
@@ -60,7 +60,12 @@ public final class Workload {
   }
 
   public void start() {
-    start(clients.cluster.setup().zones());
+    List<String> zones = clients.cluster.setup().zones();
+    start(zones);
+    if (wantsAisles) {
+      clients.webhooks.add(new Webhook(this, zones.getLast() + "-orders", dice.fork()));
+      clients.webhooks.getLast().act();
+    }
   }
 
   /** Gives these zones as many devices again, unless it has been stopped. */

@@ -1,0 +1,51 @@
+package io.viewq.simulator.clients;
+
+import io.viewq.protocol.Replies;
+import io.viewq.protocol.wire.Reply;
+import io.viewq.protocol.wire.Request;
+import io.viewq.service.Caller;
+import io.viewq.simulator.cluster.Node;
+import java.util.function.Consumer;
+
+/**
+ * One request that the checkers do not see. It goes to one node after another until it has a final
+ * answer.
+ */
+final class Retrying implements Caller {
+  private static final int RETRY_MILLIS = 400;
+
+  private final Clients clients;
+  private final Request request;
+  private final Consumer<Reply> then;
+  private boolean isOver;
+
+  Retrying(Clients clients, Request request, Consumer<Reply> then) {
+    this.clients = clients;
+    this.request = request;
+    this.then = then;
+    clients.noteBegun();
+  }
+
+  void send() {
+    if (!isOver) {
+      Node node = clients.dice.pick(clients.cluster.nodes());
+      int group = clients.cluster.registry().groupOf(request.getZone());
+      node.onClientThread(() -> node.submit(group, Clients.validate(request), this));
+      clients.world.scheduler().afterMillis(RETRY_MILLIS, this::send);
+    }
+  }
+
+  @Override
+  public void reply(Reply reply) {
+    if (!isOver && !Replies.asksForRetry(reply.getFailure().getCode())) {
+      isOver = true;
+      clients.noteEnded();
+      then.accept(reply);
+    }
+  }
+
+  @Override
+  public boolean isGone() {
+    return false;
+  }
+}

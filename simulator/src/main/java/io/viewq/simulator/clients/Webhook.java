@@ -1,0 +1,94 @@
+package io.viewq.simulator.clients;
+
+import java.util.function.Consumer;
+import com.google.protobuf.ByteString;
+import io.viewq.protocol.wire.Enqueue;
+import io.viewq.protocol.wire.EnqueuedTask;
+import io.viewq.protocol.wire.ListQueues;
+import io.viewq.protocol.wire.NewTask;
+import io.viewq.protocol.wire.QueueInfo;
+import io.viewq.protocol.wire.Reply;
+import io.viewq.protocol.wire.Request;
+import io.viewq.protocol.wire.Write;
+import io.viewq.simulator.check.CheckFailure;
+import io.viewq.simulator.core.Dice;
+import java.util.HashSet;
+import java.util.Set;
+
+/**
+ * A producer without a session, whose requests overlap and repeat each other's tasks. The checkers
+ * follow writes by their IDs, so it has a zone of its own, and judges its answers itself.
+ */
+final class Webhook {
+  private final Workload workload;
+  private final String zone;
+  private final Dice dice;
+  private final Set<String> acknowledged = new HashSet<>();
+  private final Set<String> created = new HashSet<>();
+  private int newest;
+
+  Webhook(Workload workload, String zone, Dice dice) {
+    this.workload = workload;
+    this.zone = zone;
+    this.dice = dice;
+  }
+
+  void act() {
+    if (workload.isStopped()) {
+      return;
+    } else if (workload.hasAisles()) {
+      enqueue();
+    }
+    workload.clients.world.scheduler().afterMicros(workload.thinkMicros(), this::act);
+  }
+
+  /** Every enqueue must have had its answer. */
+  void audit() {
+    send(
+        Request.newBuilder().setListQueues(ListQueues.getDefaultInstance()),
+        reply ->
+            require(
+                reply.getQueues().getQueuesList().stream().mapToLong(QueueInfo::getReady).sum()
+                    == acknowledged.size(),
+                "a task was lost or added twice",
+                reply));
+  }
+
+  private void enqueue() {
+    int first = dice.chance(0.3) ? dice.between(0, newest) : newest++;
+    Enqueue.Builder enqueue = Enqueue.newBuilder().setQueue(Queues.PICK);
+    for (int number = first + dice.between(0, 2); number >= first; number--) {
+      enqueue.addTasks(
+          NewTask.newBuilder()
+              .setId("order-" + number)
+              .setPayload(ByteString.copyFromUtf8(Integer.toString(number))));
+    }
+    Set<String> known = Set.copyOf(acknowledged);
+    send(
+        Request.newBuilder().setWrite(Write.newBuilder().setEnqueue(enqueue)),
+        reply -> check(reply, known));
+  }
+
+  /** Takes the ids that had been acknowledged when the request was first sent. */
+  private void check(Reply reply, Set<String> known) {
+    require(reply.hasEnqueued(), "an enqueue was refused for good", reply);
+    for (EnqueuedTask task : reply.getEnqueued().getTasksList()) {
+      require(!task.getConflict(), "an exact repeat was called a conflict", reply);
+      require(
+          !task.getCreated() || (!known.contains(task.getId()) && created.add(task.getId())),
+          "a task was created again",
+          reply);
+      acknowledged.add(task.getId());
+    }
+  }
+
+  private void send(Request.Builder request, Consumer<Reply> then) {
+    new Retrying(workload.clients, request.setZone(zone).build(), then).send();
+  }
+
+  private static void require(boolean holds, String rule, Reply reply) {
+    if (!holds) {
+      throw new CheckFailure("Webhook: " + rule, reply.toString());
+    }
+  }
+}
