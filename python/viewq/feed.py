@@ -10,6 +10,7 @@ from typing import Any, TypeVar
 from viewq.records import Event, EventPage
 
 _T = TypeVar("_T")
+_LARGEST_PAGE = "1000"
 
 _WAIT_MS = 50_000
 _LONGEST_WAIT_MS = 60_000
@@ -47,7 +48,7 @@ class EventPages(Iterator[EventPage]):
 
 
 class ListingPages(Iterator[Mapping[str, Any]]):
-    """Ends after the page that has no `next`."""
+    """Ends after the page that has no `next`. Only the first is small, as it is often enough."""
 
     def __init__(self, read: Callable[[dict[str, str]], Mapping[str, Any]]) -> None:
         """`read` takes what to add to the query."""
@@ -60,7 +61,8 @@ class ListingPages(Iterator[Mapping[str, Any]]):
             if self._cursor is None:
                 raise StopIteration
             page = self._read(self._cursor)
-            self._cursor = {"after": page["next"]} if "next" in page else None
+            has_more = "next" in page
+            self._cursor = {"after": page["next"], "limit": _LARGEST_PAGE} if has_more else None
             return page
 
 
