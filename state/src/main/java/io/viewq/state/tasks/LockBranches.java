@@ -22,7 +22,10 @@ import org.jspecify.annotations.Nullable;
  * and branches.
  *
  * <p>A lock that few tasks want, such as a pallet's, gets no branch until a claim finds it in a
- * task's way. Nor does any lock of a delayed task, so all tasks in branches are ready.
+ * task's way.
+ *
+ * <p>A branch's first task must be the first to be ready. So delayed tasks have branches of their
+ * own, one for each priority.
  */
 final class LockBranches {
   /** Among equals, a lock with a capacity is the likelier to be shared. */
@@ -66,12 +69,12 @@ final class LockBranches {
   void add(TaskQueue queue, Task task) {
     List<Lock> all = locks.allOf(task);
     TaskLocks filing = Invariant.present(task.locks);
-    boolean isReady = task.dueMillis <= ledger.delaysEndedMillis;
     for (Lock lock : mostWantedFirst(all)) {
-      if (filing.pathLength() == 0 || (isReady && lock.wantingCount() >= budget.lanesPerLock())) {
+      if (filing.pathLength() == 0 || lock.wantingCount() >= budget.lanesPerLock()) {
         filing.extendPath(all.indexOf(lock));
       }
     }
+    filing.isByPriority = task.dueMillis > ledger.delaysEndedMillis;
     for (Lock lock : all) {
       budget.spendOnTask();
       lock.addWanting(queue, task.offer());
@@ -90,7 +93,8 @@ final class LockBranches {
 
   /**
    * Hides an offered task from claims, with all those behind it that are filed under that lock of
-   * its own. The lock must be full or {@linkplain KeptLocks kept}.
+   * its own. The lock must be full or {@linkplain KeptLocks kept}. One that came delayed may need a
+   * second call.
    */
   void park(TaskQueue queue, Task task, Lock lock) {
     TaskLocks filing = task.locks;
@@ -101,13 +105,29 @@ final class LockBranches {
     budget.spendLane();
     int place = filing.names.indexOf(lock.name);
     int depth = filing.depthOf(place);
-    if (depth == filing.pathLength()) {
-      detach(queue, task);
-      filing.extendPath(place);
-      live.changed(task);
-      attach(queue, task);
+    if (filing.isByPriority) {
+      if (depth < filing.pathLength()) {
+        parkBranch(queue, task, depth, lock);
+      }
+      // It is ready by now. Moving it keeps later claims from a step for each of many priorities.
+      refile(queue, task, () -> filing.isByPriority = false);
+      return;
+    } else if (depth == filing.pathLength()) {
+      refile(queue, task, () -> filing.extendPath(place));
     }
-    Key branch = branchOf(queue, filing, depth);
+    parkBranch(queue, task, depth, lock);
+  }
+
+  private void refile(TaskQueue queue, Task task, Runnable changeFiling) {
+    detach(queue, task);
+    changeFiling.run();
+    live.changed(task);
+    attach(queue, task);
+  }
+
+  /** Takes an offered task, which is first in all its branches. */
+  private void parkBranch(TaskQueue queue, Task task, int depth, Lock lock) {
+    Key branch = branchOf(queue, task, depth);
     if (!isParked(branch)) {
       long ticket = locks.tickets.next();
       parked.create(Keys.parkedMark(branch), ticket);
@@ -134,8 +154,13 @@ final class LockBranches {
     return parked.count() > 0 && parked.get(Keys.parkedMark(branch)) != null;
   }
 
-  static Key branchOf(TaskQueue queue, TaskLocks filing, int depth) {
+  static Key branchOf(TaskQueue queue, Task task, int depth) {
+    TaskLocks filing = Invariant.present(task.locks);
     List<Name> path = new ArrayList<>(depth + 1);
+    if (filing.isByPriority) {
+      path.add(Name.EMPTY); // No lock has that name.
+      path.add(Name.of(Long.toString(task.priority)));
+    }
     for (int i = 0; i <= depth; i++) {
       path.add(filing.names.get(filing.placeAt(i)));
     }
@@ -179,7 +204,7 @@ final class LockBranches {
       return;
     }
     TaskLocks filing = Invariant.present(task.locks);
-    Key branch = branchOf(queue, filing, depth);
+    Key branch = branchOf(queue, task, depth);
     IndexEntry before = indexes.first(branch);
     if (in != null) {
       indexes.add(branch, in.rank(), in.target());

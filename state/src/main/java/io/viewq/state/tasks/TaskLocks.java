@@ -1,5 +1,6 @@
 package io.viewq.state.tasks;
 
+import io.viewq.protocol.Limits;
 import io.viewq.rows.Name;
 import io.viewq.rows.RowReader;
 import io.viewq.rows.RowWriter;
@@ -15,11 +16,17 @@ final class TaskLocks {
   private static final int BITS_PER_STEP = 4;
   private static final int STEP_MASK = (1 << BITS_PER_STEP) - 1;
 
+  /** Where {@link #isByPriority} is stored, above the longest path. */
+  private static final long BY_PRIORITY = 1L << (BITS_PER_STEP * Limits.LOCKS_PER_TASK);
+
   /** In the order given. The first is also the task's {@link Task#lock}. */
   final List<Name> names;
 
   /** Not stored: see {@link Locks#allOf}. */
   @Nullable List<Locks.Lock> handles;
+
+  /** Whether its branches are those for the tasks of its own priority that came delayed. */
+  boolean isByPriority;
 
   /** For each step, one more than a place in {@link #names}. */
   private long path;
@@ -52,6 +59,7 @@ final class TaskLocks {
 
   void clearPath() {
     path = 0;
+    isByPriority = false;
   }
 
   /** Writes a list of locks but for its first, which every format has a field for. */
@@ -71,12 +79,14 @@ final class TaskLocks {
   }
 
   void write(RowWriter out) {
-    writeRest(names, out).unsigned(path);
+    writeRest(names, out).unsigned(isByPriority ? path | BY_PRIORITY : path);
   }
 
   static TaskLocks read(@Nullable Name first, RowReader in) {
     TaskLocks locks = new TaskLocks(readRest(first, in));
-    locks.path = in.unsigned();
+    long stored = in.unsigned();
+    locks.path = stored & ~BY_PRIORITY;
+    locks.isByPriority = locks.path != stored;
     int length = locks.pathLength();
     for (int depth = 0; depth < length; depth++) {
       if (locks.placeAt(depth) < 0 || locks.placeAt(depth) >= locks.names.size()) {

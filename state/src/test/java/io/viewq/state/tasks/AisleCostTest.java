@@ -32,16 +32,17 @@ class AisleCostTest {
     ONLY_THE_AISLE,
     A_PALLET_EACH,
     SHARED_PALLETS,
-    A_PALLET_AND_A_DOCK_THAT_MORE_TASKS_WANT;
+    A_PALLET_AND_A_DOCK_THAT_MORE_TASKS_WANT,
+    THE_SAME_AFTER_A_DELAY;
 
     NewTask.Builder taskAt(int i) {
-      return task()
+      return task().setDelayMs(this == THE_SAME_AFTER_A_DELAY ? 10 : 0)
           .addAllLocks(
               switch (this) {
                 case ONLY_THE_AISLE -> List.of("aisle");
                 case A_PALLET_EACH -> List.of("pallet-" + i, "aisle");
                 case SHARED_PALLETS -> List.of("pallet-" + i / 20, "aisle");
-                case A_PALLET_AND_A_DOCK_THAT_MORE_TASKS_WANT ->
+                case A_PALLET_AND_A_DOCK_THAT_MORE_TASKS_WANT, THE_SAME_AFTER_A_DELAY ->
                     List.of("pallet-" + i, "aisle", "dock");
               });
     }
@@ -75,6 +76,7 @@ class AisleCostTest {
                 .mapToObj(shape::taskAt)
                 .toArray(NewTask.Builder[]::new));
       }
+      board.pass(20);
       board.enqueue("pick", task("free").addLocks("other pallet").addLocks("dock"));
       List<ClaimedTask> held = board.claim(ROOM, "pick");
 
