@@ -1,6 +1,5 @@
 package io.viewq.simulator.clients;
 
-import java.util.function.Consumer;
 import com.google.protobuf.ByteString;
 import io.viewq.protocol.wire.Enqueue;
 import io.viewq.protocol.wire.EnqueuedTask;
@@ -14,6 +13,7 @@ import io.viewq.simulator.check.CheckFailure;
 import io.viewq.simulator.core.Dice;
 import java.util.HashSet;
 import java.util.Set;
+import java.util.function.Consumer;
 
 /**
  * A producer without a session, whose requests overlap and repeat each other's tasks. The checkers
@@ -88,7 +88,7 @@ final class Webhook {
 
   private static void require(boolean holds, String rule, Reply reply) {
     if (!holds) {
-      throw new CheckFailure("Webhook: " + rule, reply.toString());
+      throw new CheckFailure("Webhook: " + rule, "at position %d, %s".formatted(reply.getPosition(), reply.getFailure().getCode()));
     }
   }
 }

@@ -43,7 +43,10 @@ public final class Workload {
     readsEvents = false;
   }
 
-  /** Has its devices use several locks and capacities, and adds a {@link Webhook}, once the cluster's level allows that. */
+  /**
+   * Has its devices use several locks and capacities, and adds a {@link Webhook}, once the
+   * cluster's level allows that.
+   */
   public void addAisles() {
     wantsAisles = true;
   }

@@ -36,7 +36,8 @@ class AisleCostTest {
     THE_SAME_AFTER_A_DELAY;
 
     NewTask.Builder taskAt(int i) {
-      return task().setDelayMs(this == THE_SAME_AFTER_A_DELAY ? 10 : 0)
+      return task()
+          .setDelayMs(this == THE_SAME_AFTER_A_DELAY ? 10 : 0)
           .addAllLocks(
               switch (this) {
                 case ONLY_THE_AISLE -> List.of("aisle");

@@ -68,7 +68,10 @@ final class BranchAudit {
   private void climb(Task task, Map<Key, List<IndexEntry>> branches) {
     TaskQueue queue = tables.queues().peek(task.queueKey());
     for (int depth = task.locks.pathLength() - 1; depth > 0; depth--) {
-      expect(task.locks.isByPriority || task.dueMillis <= tables.ledger().delaysEndedMillis, "delayed in a branch of mixed priorities", task.key);
+      expect(
+          task.locks.isByPriority || task.dueMillis <= tables.ledger().delaysEndedMillis,
+          "delayed in a branch of mixed priorities",
+          task.key);
       Key branch = LockBranches.branchOf(queue, task, depth);
       List<IndexEntry> entries = branches.computeIfAbsent(branch, _ -> new ArrayList<>());
       entries.add(task.offer());
