@@ -88,7 +88,9 @@ final class Webhook {
 
   private static void require(boolean holds, String rule, Reply reply) {
     if (!holds) {
-      throw new CheckFailure("Webhook: " + rule, "at position %d, %s".formatted(reply.getPosition(), reply.getFailure().getCode()));
+      throw new CheckFailure(
+          "Webhook: " + rule,
+          "at position %d, %s".formatted(reply.getPosition(), reply.getFailure().getCode().name()));
     }
   }
 }
