@@ -68,7 +68,7 @@ Three seeds recovered the directory from before the promotion, and it acted befo
 
 A node counts as heard only once the map has all that it knows, so the marks that hold back new groups serve here too. Only the nodes of the standby's host are awaited, and during a switch those of both places. To await all would let any dead node hold these splits up. Reseating the child with its parent, as the promotion is taken back, had been tried for the second seed, and did not mend it.
 
-That rule still read the standby from the recovered map. A directory from before the standby, or before its host, cannot know whom to wait for, and a scripted history showed the 410 again. So a site's node now doubts a later era while any node is unheard, or while it keeps a map that the directory lacks. The splits keep the narrower rule, since they only wait.
+That rule still read the standby from the recovered map. A directory from before the standby, or before its host, cannot know whom to wait for, and a scripted history showed the 410 again. So a site's node now doubts a later era while any node is unheard, or while it keeps a map that the directory lacks. The splits first kept the narrower rule, on the guess that they only wait. A trial of seeds that recover the directory from the cluster's first day disproved it in 1 of 201: the old side founded the child from its own history, and the promoted parent gave the zone up. So a split that is under way now waits for every unheard node that has a site. New splits were refused meanwhile anyway.
 
 Groups without a standby were at first still exempt at other times, for fear that a session from before a site was added would look like a later era. That guess was wrong, since a new site's positions begin above its zones' former numbers. And once the checker no longer went by the node's own map, seed 5000000181 showed a site that was cut off before it had heard of its standby. So every site's group now looks at each request, which also covers a site that is replaced.
 
