@@ -58,7 +58,7 @@ launch() {
     *)
       tuning=("${brief[@]}")
       # The JVM passes over a cache that another JDK made. That is not worth a complaint.
-      if is_newer "$cache" "$lib"/*.jar && ! is_given "$SHARING_OPTIONS"; then
+      if is_newer "$cache" "$lib"/*.jar && ! is_given "$SHARING_OPTIONS" && is_whole "$cache"; then
         tuning+=(-XX:AOTCache="$cache" "${PORTABLE_CACHE[@]}" -Xlog:disable)
       fi
       ;;
@@ -143,6 +143,11 @@ is_newer() {
   for other in "${@:2}"; do [[ $file -nt $other ]] || return 1; done
 }
 
+# is_whole CACHE: a damaged one crashes the JVM.
+is_whole() {
+  [[ -r $1.sum && -r $1 && $(cksum <"$1") == "$(<"$1.sum")" ]]
+}
+
 # warm_up CACHE COMMAND...: the cache gets its name only once it is whole.
 warm_up() {
   local cache=$1 output
@@ -151,7 +156,8 @@ warm_up() {
     return 1
   fi
   output=$(env --unset VIEWQ_TOKEN "${@:2}" 2>&1) || { echo "$output" >&2 && return 1; }
-  sync "$cache.new"
+  cksum <"$cache.new" >"$cache.sum"
+  sync "$cache.new" "$cache.sum"
   mv "$cache.new" "$cache"
   sync "${cache%/*}"
   echo "Wrote $cache. Run this again after upgrading viewq or Java."

@@ -15,6 +15,14 @@ spare_cache_directory() {
   echo "${CACHE_DIRECTORY:-${XDG_CACHE_HOME:-${HOME:-/nonexistent}/.cache}/viewq}"
 }
 
+# has_room_for_cache LIB: the disk may be the node's own, so the cache never takes from its last GiB.
+has_room_for_cache() {
+  local directory=$1
+  if [[ ! -w $directory ]]; then directory=$(spare_cache_directory); fi
+  while [[ ! -d $directory ]]; do directory=$(dirname "$directory"); done
+  (($(stat --file-system --format '%a * %S' "$directory") >= 1 << 30))
+}
+
 # node_cache_name JDK LIB FILE: prints the name that the file has if it is whole and current.
 node_cache_name() {
   local sum
@@ -46,7 +54,7 @@ use_node_cache() {
   if cache=$(find_node_cache "$@"); then
     # Under an option that is not listed above, the JVM goes on without it.
     tuning+=(-XX:AOTCache="$cache" "${PORTABLE_CACHE[@]}" -Xlog:aot=off:stderr)
-  elif [[ $after != never ]] && ! has_one_core; then
+  elif [[ $after != never ]] && ! has_one_core && has_room_for_cache "$2"; then
     tuning+=(-Dviewq.warmUpSeconds=$((10#$after)))
   fi
 }

@@ -93,10 +93,18 @@ class HostJavaOptionsTest {
 
   @Test
   void aChoiceOfClassSharingSetsTheWarmUpsCacheAside() throws Exception {
-    Path cache = Files.createFile(lib.resolve("viewq.aot"));
-    Files.setLastModifiedTime(cache, FileTime.from(Instant.now().plusSeconds(3600)));
+    writeCache("");
 
     assertThat(launch("status", Map.of("JAVA_TOOL_OPTIONS", "-Xshare:off"))).contains(STARTED);
+  }
+
+  @Test
+  void aDamagedCacheIsPassedOver() throws Exception {
+    writeCache("");
+    assertThat(flagsOf(launch("status", Map.of()))).anyMatch(it -> it.startsWith("-XX:AOTCache="));
+
+    writeCache("damage");
+    assertThat(flagsOf(launch("status", Map.of()))).noneMatch(it -> it.startsWith("-XX:AOTCache="));
   }
 
   @Test
@@ -114,6 +122,13 @@ class HostJavaOptionsTest {
 
     assertThat(Launcher.current().withJavaOptions("-Da=b").viewq().environment())
         .containsEntry("JDK_JAVA_OPTIONS", (hosts + " -Da=b").strip());
+  }
+
+  /** Its checksum is that of an empty file. */
+  private void writeCache(String contents) throws Exception {
+    Path cache = Files.writeString(lib.resolve("viewq.aot"), contents);
+    Files.setLastModifiedTime(cache, FileTime.from(Instant.now().plusSeconds(3600)));
+    Files.writeString(lib.resolve("viewq.aot.sum"), "4294967295 0\n");
   }
 
   private static List<String> flagsOf(String said) {
