@@ -3,7 +3,6 @@ package io.viewq.cli;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.viewq.admin.Directories;
 import io.viewq.admin.local.Launcher;
 import io.viewq.admin.local.LocalCluster;
 import io.viewq.admin.local.LocalNode;
@@ -60,10 +59,10 @@ class ClusterSampleWriter {
     assertThat(zip).doesNotExist();
     Sample sample = new Sample(Files.createDirectory(scratch.resolve("sample")));
     Path site = scratch.resolve("site");
-    run("init %s %s --nodes %s".formatted(site, INIT_OPTIONS, addresses(1)));
+    run("init %s %s --nodes %s".formatted(site, INIT_OPTIONS, Sample.addresses(release, 1, 3)));
     run(
         "init %s --for-restore %s --nodes %s"
-            .formatted(sample.spareSite(), INIT_OPTIONS, addresses(2)));
+            .formatted(sample.spareSite(), INIT_OPTIONS, Sample.addresses(release, 2, 3)));
 
     try (LocalCluster cluster = LocalCluster.open(build, site)) {
       client = new SampleClient(site, cluster.addresses().getFirst());
@@ -75,23 +74,17 @@ class ClusterSampleWriter {
       new UpgradeSteps(cluster).restart(cluster.nodes().toArray(LocalNode[]::new));
       addAndWork("logged");
       run("backup %s --cluster %s".formatted(sample.backup(), site));
-      List<Exchange> tasks = record(reads);
+      List<Exchange> tasks = client.record(reads, 200);
 
       Question tail = zones.getFirst().next("enqueue", enqueue(Sample.UNCOMMITTED, 1));
       cutThePowerDuring(tail, cluster);
-      Directories.copy(site, sample.site());
-      for (LocalNode node : cluster.nodes()) {
-        Files.delete(sample.site().resolve(site.relativize(node.log())));
-        // It is 64 MiB of zeros, which each start makes anew.
-        Files.deleteIfExists(
-            sample.site().resolve(site.relativize(node.store())).resolve("headroom"));
-      }
+      sample.keep(cluster);
 
       cluster.start();
       sequel.add(tail);
       zones.forEach(Zone::finish);
       sequel.addAll(reads);
-      sample.write(new Sample.Transcript(INIT_OPTIONS, tasks, record(sequel)));
+      sample.write(new Sample.Transcript(INIT_OPTIONS, tasks, client.record(sequel, 200)));
       for (LocalNode node : cluster.nodes()) {
         node.kill();
         node.forgetWitness();
@@ -138,26 +131,10 @@ class ClusterSampleWriter {
     }
   }
 
-  /** A map fixes its addresses, so each cluster gets loopback addresses that no other test uses. */
-  private String addresses(int subnet) {
-    int own = 1 + Math.floorMod(release.hashCode(), 250);
-    return IntStream.rangeClosed(1, 3)
-        .mapToObj(node -> "127.252.%d.%d%d:17400".formatted(own, subnet, node))
-        .collect(Collectors.joining(","));
-  }
-
   private void run(String line) throws Exception {
     Process command = build.viewq(line.split(" ", -1)).start();
     String said = new String(command.getInputStream().readAllBytes(), ISO_8859_1);
     assertThat(command.waitFor()).as(said).isZero();
-  }
-
-  private List<Exchange> record(List<Question> questions) throws Exception {
-    List<Exchange> exchanges = new ArrayList<>();
-    for (Question question : questions) {
-      exchanges.add(new Exchange(question, succeed(question)));
-    }
-    return exchanges;
   }
 
   private Answer succeed(Question question) throws Exception {

@@ -35,9 +35,10 @@ class ClusterUpgradeTest {
     }
   }
 
-  @Test
-  void aClusterAtLevel2NeverRunsIt() throws Exception {
-    try (RunningSample running = RunningSample.start("0.4.0", scratch)) {
+  @ParameterizedTest
+  @ValueSource(strings = {"0.4.0", "0.5.0"})
+  void aClusterAtALaterLevelNeverRunsIt(String release) throws Exception {
+    try (RunningSample running = RunningSample.start(release, scratch)) {
       finish(running);
       assertThat(Files.readString(running.cluster.node("n1").log())).doesNotContain("in place of");
     }

@@ -53,7 +53,7 @@ class CompatibilityTest {
       leaveTheFrozenRelease(cluster);
       try (SampleClient client = new SampleClient(site, node.address())) {
         client.replay(release, sample.transcript().tasks(), identity());
-        Instant taken = sample.takenAt();
+        Instant taken = sample.beforeAnySequel();
         client.replay(release, sample.transcript().rest(), it -> it.withoutDatesAfter(taken));
         // The directory would mend an unreadable map, so only the log shows one.
         assertThat(Files.readString(node.log())).contains("(UNPROVEN").doesNotContain("unreadable");

@@ -75,7 +75,8 @@ final class RunningSample implements AutoCloseable {
           assertThat(client.ask(exchange.question()).body().findValue("created").asBoolean())
               .isTrue();
         } else {
-          client.replay(zip, List.of(exchange), it -> it.withoutDatesAfter(sample.takenAt()));
+          client.replay(
+              zip, List.of(exchange), it -> it.withoutDatesAfter(sample.beforeAnySequel()));
         }
       }
     }

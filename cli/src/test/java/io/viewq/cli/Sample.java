@@ -6,11 +6,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.viewq.admin.Directories;
 import io.viewq.admin.local.LocalCluster;
+import io.viewq.admin.local.LocalNode;
 import io.viewq.cli.SampleClient.Answer;
 import io.viewq.cli.SampleClient.Question;
 import io.viewq.cluster.config.NodeFile;
 import java.io.Closeable;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.nio.channels.FileChannel;
 import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
@@ -19,6 +21,8 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -32,6 +36,9 @@ record Sample(Path root) {
 
   /** Likewise, but of three nodes without TLS. See {@link ClusterSampleWriter}. */
   static final Path CLUSTER_SHELF = Path.of("src/test/resources/clusters");
+
+  /** Likewise, but of sites with standbys. See {@link SiteSampleWriter}. */
+  static final Path SITE_SHELF = Path.of("src/test/resources/sites");
 
   /** Begins the id of the task that only one of those three has in its log. */
   static final String UNCOMMITTED = "uncommitted";
@@ -52,6 +59,14 @@ record Sample(Path root) {
     }
   }
 
+  /** A map fixes its addresses, so each cluster gets loopback addresses that no other test uses. */
+  static String addresses(String release, int subnet, int nodes) {
+    int own = 1 + Math.floorMod(release.hashCode(), 250);
+    return IntStream.rangeClosed(1, nodes)
+        .mapToObj(node -> "127.252.%d.%d%d:17400".formatted(own, subnet, node))
+        .collect(Collectors.joining(","));
+  }
+
   /** A machine has one witness for each node of a cluster, so tests that share it take turns. */
   static Closeable awaitTurn(Path site) throws IOException {
     String cluster = NodeFile.read(site.resolve("n1")).cluster().name();
@@ -68,6 +83,17 @@ record Sample(Path root) {
       copy(archive.getPath("sample"), root);
     }
     return new Sample(root);
+  }
+
+  /** Takes the files of a cluster whose nodes have ended. */
+  void keep(LocalCluster cluster) throws IOException {
+    Path from = cluster.directory();
+    Directories.copy(from, site());
+    for (LocalNode node : cluster.nodes()) {
+      Files.delete(site().resolve(from.relativize(node.log())));
+      // It is 64 MiB of zeros, which each start makes anew.
+      Files.deleteIfExists(site().resolve(from.relativize(node.store())).resolve("headroom"));
+    }
   }
 
   void pack(Path zip) throws IOException {
@@ -92,12 +118,16 @@ record Sample(Path root) {
     return root.resolve("backup");
   }
 
-  Instant takenAt() {
-    return Instant.parse(
-        JsonMapper.shared()
-            .readTree(backup().resolve("manifest.json"))
-            .path("taken_at")
-            .asString());
+  /** Whatever is done anew is dated after this, even if this machine's clock is behind. */
+  Instant beforeAnySequel() {
+    Instant taken =
+        Instant.parse(
+            JsonMapper.shared()
+                .readTree(backup().resolve("manifest.json"))
+                .path("taken_at")
+                .asString());
+    Instant testsBegan = Instant.ofEpochMilli(ManagementFactory.getRuntimeMXBean().getStartTime());
+    return taken.isBefore(testsBegan) ? taken : testsBegan;
   }
 
   Transcript transcript() {

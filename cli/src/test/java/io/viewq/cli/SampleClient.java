@@ -14,6 +14,7 @@ import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import tools.jackson.databind.JsonNode;
@@ -46,22 +47,22 @@ final class SampleClient implements AutoCloseable {
     /** Returns it without what a restart or other wording may change, or that release left out. */
     Answer essence(String release) {
       ObjectNode rest = (ObjectNode) body.deepCopy();
-      if (rest.has("holders")) { // Before 0.5.0, a lock had at most its one `task`.
+      if (rest.has("holders") && isBefore("0.5.0", release)) { // A lock had at most its one `task`.
         assertThat(rest.remove("capacity").intValue()).isOne();
         assertThat(rest.remove("held").intValue()).isEqualTo(rest.has("task") ? 1 : 0);
         assertThat(rest.remove("holders").path(0).path("id"))
             .isEqualTo(rest.path("task").path("id"));
       }
-      if (release.equals("0.1.0") || release.equals("6ff92d9")) {
+      if (isBefore("0.2.0", release)) {
         removeEpisodes(rest);
         if (rest.has("outcome")) {
           rest.remove("revoked"); // They did not list these when an operation was looked up.
         }
       }
-      if (rest.has("held") && List.of("0.1.0", "6ff92d9", "0.2.0").contains(release)) {
+      if (rest.has("held") && isBefore("0.3.0", release)) {
         rest.remove("generation"); // They gave none with a worker.
       }
-      if (List.of("0.1.0", "6ff92d9", "0.2.0").contains(release)) {
+      if (isBefore("0.3.0", release)) {
         for (String later : List.of("backoff_ms", "max_backoff_ms", "resumed", "blocked")) {
           rest.findParents(later).forEach(parent -> ((ObjectNode) parent).remove(later));
         }
@@ -76,7 +77,7 @@ final class SampleClient implements AutoCloseable {
         // Nor did a search say where a zone is.
         rest.path("queues").forEach(queue -> ((ObjectNode) queue).remove(List.of("group", "site")));
       }
-      if (!release.equals("0.4.0") && rest.path("map") instanceof ObjectNode map) {
+      if (isBefore("0.4.0", release) && rest.path("map") instanceof ObjectNode map) {
         map.remove(List.of("level", "version")); // The rise to level 2 has changed them.
       }
       // A load is measured by the running process, and never stored.
@@ -124,8 +125,8 @@ final class SampleClient implements AutoCloseable {
     }
   }
 
-  /** These releases listed claimed tasks as {@code order=due} does. */
-  private static final List<String> LISTED_BY_LEASE = List.of("0.1.0", "6ff92d9", "0.2.0");
+  private static final List<String> OLDEST_FIRST =
+      List.of("0.1.0", "6ff92d9", "0.2.0", "0.3.0", "0.4.0", "0.5.0");
 
   private final Path site;
   private final Address node;
@@ -158,6 +159,17 @@ final class SampleClient implements AutoCloseable {
     return new Answer(response.statusCode(), JsonMapper.shared().readTree(response.body()));
   }
 
+  /** Asks each in turn, and demands one of those statuses. */
+  List<Exchange> record(List<Question> questions, Integer... statuses) throws Exception {
+    List<Exchange> exchanges = new ArrayList<>();
+    for (Question question : questions) {
+      Exchange exchange = new Exchange(question, ask(question));
+      assertThat(exchange.answer().status()).as("%s", exchange).isIn(List.of(statuses));
+      exchanges.add(exchange);
+    }
+    return exchanges;
+  }
+
   /** Asks again what the release of that sample was asked, and demands the same answers. */
   void replay(Path release, List<Exchange> exchanges, UnaryOperator<Answer> kept) throws Exception {
     String name = release.getFileName().toString().replace(".zip", "");
@@ -169,13 +181,18 @@ final class SampleClient implements AutoCloseable {
         // Releases before 0.5.0 listed the tasks of the worker's later session.
         ((ObjectNode) expected.body()).putArray("held");
       }
-      if (question.path().endsWith("?state=claimed") && LISTED_BY_LEASE.contains(name)) {
+      if (question.path().endsWith("?state=claimed") && isBefore("0.3.0", name)) {
+        // They listed claimed tasks as `order=due` does.
         assertThat(kept.apply(ask(question).essence(name)).body().path("tasks"))
             .containsExactlyInAnyOrderElementsOf(expected.body().path("tasks"));
         question = Question.get(question.path() + "&order=due");
       }
       assertThat(kept.apply(ask(question).essence(name))).as("%s", question).isEqualTo(expected);
     }
+  }
+
+  private static boolean isBefore(String later, String release) {
+    return OLDEST_FIRST.subList(0, OLDEST_FIRST.indexOf(later)).contains(release);
   }
 
   private static boolean isSupersededOpening(Exchange one, List<Exchange> all) {

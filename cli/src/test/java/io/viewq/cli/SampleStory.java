@@ -10,6 +10,8 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
@@ -29,6 +31,7 @@ final class SampleStory {
   private static final int BACKLOG = 600;
 
   private final SampleClient client;
+  private final Random dice = new Random(1);
   private final List<Question> reads = new ArrayList<>();
   private final List<Question> retries = new ArrayList<>();
   private final List<Zone> zones = new ArrayList<>();
@@ -46,6 +49,8 @@ final class SampleStory {
       filled.addWaves();
       filled.addSteps("stored");
       filled.addRuns("stored");
+      filled.addAisles("stored");
+      filled.changeOrder("stored");
       filled.letTasksDie("stored-lapses");
     }
   }
@@ -56,10 +61,7 @@ final class SampleStory {
     for (int i = 0; i < 40; i++) {
       String id = "filler-" + i;
       filler.send(
-          "enqueue",
-          "{'queue': 'q', 'tasks': [{'id': '%s', 'payload': '%s'}]}",
-          id,
-          "x".repeat(30_000));
+          "enqueue", "{'queue': 'q', 'tasks': [{'id': '%s', 'payload': '%s'}]}", id, noise(30_000));
       filler.send("cancel", "{'task': '%s'}", id);
     }
   }
@@ -72,6 +74,8 @@ final class SampleStory {
       filled.workOnRuns("stored", 200);
       filled.addRuns("logged");
       filled.addSteps("logged");
+      filled.addAisles("logged");
+      filled.changeOrder("logged");
       filled.letTasksDie("logged-lapses");
       new Zone(zoneIn(Zones.groupOf(filled.zone, GROUPS), "logged")).fill();
     }
@@ -99,6 +103,7 @@ final class SampleStory {
     private final Worker superseded;
     private final Worker robot;
     private final Map<String, Long> tokens = new HashMap<>();
+    private final List<Supplier<Question>> laterWrites = new ArrayList<>();
 
     Zone(String zone) throws Exception {
       this.zone = zone;
@@ -141,6 +146,70 @@ final class SampleStory {
         read("tasks/%s-%s".formatted(wave, step));
         read("tasks/%s-%s/history".formatted(wave, step));
       }
+    }
+
+    /**
+     * Leaves an aisle full, with tasks that wait for it or for a pallet, and one that is closed.
+     */
+    void addAisles(String part) throws Exception {
+      office.write("configure", "{'lock': '%s-aisle', 'capacity': 2}", part);
+      office.write("configure", "{'lock': '%s-closed', 'capacity': 0}", part);
+      office.write("configure", "{'queue': '%s-aisles', 'requeue_grace_ms': 5000}", part);
+      office.write(
+          "enqueue",
+          """
+          {'queue': '%1$s-aisles', 'tasks': [
+            {'id': '%1$s-a', 'payload': 1, 'locks': ['%1$s-p1', '%1$s-aisle']},
+            {'id': '%1$s-b', 'payload': 2, 'locks': ['%1$s-p2', '%1$s-aisle']},
+            {'id': '%1$s-c', 'payload': 3, 'locks': ['%1$s-p2', '%1$s-aisle']},
+            {'id': '%1$s-d', 'payload': 4, 'locks': ['%1$s-p3', '%1$s-aisle']},
+            {'id': '%1$s-e', 'payload': 5, 'lock': '%1$s-aisle', 'priority': 1},
+            {'id': '%1$s-f', 'payload': 6, 'locks': ['%1$s-p4', '%1$s-closed']}]}
+          """,
+          part);
+      String claim = "{'queues': ['%s-aisles'], 'max': 9, 'lease_ms': 86400000}";
+      long token = robot.write("claim", claim, part).at("/tasks/0/token").asLong();
+      Stream.of("aisle", "closed", "p2").forEach(lock -> read("locks/" + part + "-" + lock));
+      read("tasks/" + part + "-b/history");
+      read("queues/" + part + "-aisles/tasks?state=ready");
+
+      laterWrites.addAll(
+          List.of(
+              () -> robot.next("claim", "{'task': '%s-d'}", part),
+              () -> robot.next("complete", "{'task': '%s-a', 'token': %d}", part, token),
+              () -> robot.next("claim", claim, part),
+              () -> office.next("configure", "{'lock': '%s-closed', 'capacity': 1}", part),
+              () -> robot.next("claim", claim, part)));
+    }
+
+    /** Leaves a step that has outlived a cancelled one, and was given another to wait for. */
+    void changeOrder(String part) throws Exception {
+      String order =
+          """
+          {'queue': 'orders', 'tasks': [
+            {'id': '%1$s-done', 'payload': %2$d},
+            {'id': '%1$s-empty', 'payload': 2},
+            {'id': '%1$s-open', 'payload': 3},
+            {'id': '%1$s-rest', 'payload': 4},
+            {'id': '%1$s-box', 'payload': 5, 'tag': '%1$s-order', 'on_cancelled': 'continue',
+             'after': ['%1$s-done', '%1$s-empty', '%1$s-open']}]}
+          """
+              .replace('\'', '"');
+      Question withoutSession = Question.post(path(zone, "enqueue"), "", order.formatted(part, 1));
+      succeed(withoutSession);
+      claim(part + "-done", 86_400_000);
+      finish(part + "-done");
+      office.write("cancel", "{'task': '%s-empty'}", part);
+      office.write("update", "{'task': '%1$s-box', 'add_after': ['%1$s-rest']}", part);
+      read("tasks/" + part + "-box");
+      read("tags/" + part + "-order/tasks?state=blocked");
+
+      laterWrites.addAll(
+          List.of(
+              () -> withoutSession,
+              () -> Question.post(path(zone, "enqueue"), "", order.formatted(part, 2)),
+              () -> office.next("cancel", "{'task': '%s-open'}", part),
+              () -> office.next("cancel", "{'task': '%s-rest'}", part)));
     }
 
     void fill() throws Exception {
@@ -279,19 +348,24 @@ final class SampleStory {
 
     List<Question> sequel() {
       String held = "{'task': '%s', 'token': %d}";
-      return List.of(
-          Question.get(path(zone, "workers/robot")),
-          Question.get(path(zone, "operations/" + robot.session + ":1")),
-          Question.post(path(zone, "cancel"), robot.session + ":1", "{\"task\": \"plain\"}"),
-          superseded.next("claim", "{'queues': ['pick']}"),
-          office.next("enqueue", "{'queue': 'pick', 'tasks': [{'id': 'completed', 'payload': 0}]}"),
-          robot.next("claim", "{'queues': ['stopped', 'pick'], 'max': 100}").with("robot.token"),
-          robot.next("complete", held, "released", tokens.get("released")),
-          robot.next("complete", held, "overdue", tokens.get("overdue")),
-          robot.next("complete", held, "held", tokens.get("held")),
-          robot.next("requeue", held, "unwanted", tokens.get("unwanted")),
-          office.next("release", "{'task': 'dead'}"),
-          robot.next("claim", "{'queues': ['pick'], 'max': 100}"));
+      Stream<Question> first =
+          Stream.of(
+              Question.get(path(zone, "workers/robot")),
+              Question.get(path(zone, "operations/" + robot.session + ":1")),
+              Question.post(path(zone, "cancel"), robot.session + ":1", "{\"task\": \"plain\"}"),
+              superseded.next("claim", "{'queues': ['pick']}"),
+              office.next(
+                  "enqueue", "{'queue': 'pick', 'tasks': [{'id': 'completed', 'payload': 0}]}"),
+              robot
+                  .next("claim", "{'queues': ['stopped', 'pick'], 'max': 100}")
+                  .with("robot.token"),
+              robot.next("complete", held, "released", tokens.get("released")),
+              robot.next("complete", held, "overdue", tokens.get("overdue")),
+              robot.next("complete", held, "held", tokens.get("held")),
+              robot.next("requeue", held, "unwanted", tokens.get("unwanted")),
+              office.next("release", "{'task': 'dead'}"),
+              robot.next("claim", "{'queues': ['pick'], 'max': 100}"));
+      return Stream.concat(first, laterWrites.stream().map(Supplier::get)).toList();
     }
 
     private void claim(String task, int leaseMillis) throws Exception {
@@ -344,6 +418,11 @@ final class SampleStory {
     Answer answer = client.ask(question);
     assertThat(answer.status()).as("%s: %s", question, answer).isEqualTo(200);
     return answer.body();
+  }
+
+  /** The log is compressed, so only this fills it. */
+  private String noise(int letters) {
+    return dice.ints(letters, 'a', 'z' + 1).mapToObj(Character::toString).collect(joining());
   }
 
   private static String zoneIn(int group, String prefix) {

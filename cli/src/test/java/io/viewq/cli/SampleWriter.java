@@ -17,7 +17,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.Date;
 import java.util.List;
 import org.bouncycastle.asn1.ASN1ObjectIdentifier;
@@ -135,14 +134,7 @@ class SampleWriter {
 
   private static List<Exchange> record(List<Question> questions, SampleClient client)
       throws Exception {
-    List<Exchange> exchanges = new ArrayList<>();
-    for (Question question : questions) {
-      exchanges.add(new Exchange(question, client.ask(question)));
-      assertThat(exchanges.getLast().answer().status())
-          .as("%s", exchanges.getLast())
-          .isIn(200, 401, 404, 409, 410, 422);
-    }
-    return exchanges;
+    return client.record(questions, 200, 401, 404, 409, 410, 422);
   }
 
   /** {@code init}'s certificates last ten years. These differ from them only in that. */

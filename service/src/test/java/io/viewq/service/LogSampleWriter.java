@@ -14,6 +14,7 @@ import io.viewq.protocol.wire.Configure;
 import io.viewq.protocol.wire.Enqueue;
 import io.viewq.protocol.wire.Extend;
 import io.viewq.protocol.wire.NewTask;
+import io.viewq.protocol.wire.OnCancelled;
 import io.viewq.protocol.wire.OnOverdue;
 import io.viewq.protocol.wire.Release;
 import io.viewq.protocol.wire.Reply;
@@ -51,7 +52,7 @@ import org.junit.jupiter.api.Test;
  * Writes this version's log for {@link EarlierLogsTest}: every verb at random, under limits that
  * make jobs overlap. It runs only when named:
  *
- * <pre>mvn -pl dispatch -am test -Dtest=LogSampleWriter -Drelease=VERSION</pre>
+ * <pre>mvn -pl service -am test -Dtest=LogSampleWriter -Drelease=VERSION</pre>
  */
 @Tag("manual")
 class LogSampleWriter {
@@ -111,7 +112,7 @@ class LogSampleWriter {
     if (!held.isEmpty() && oneIn(3)) {
       return aboutHeld(held.remove(dice.nextInt(held.size())));
     }
-    return switch (dice.nextInt(20)) {
+    return switch (dice.nextInt(22)) {
       case 0 -> write.setClaimTask(ClaimTask.newBuilder().setTask(recentId()).setLeaseMs(900));
       case 1 -> write.setCancel(Cancel.newBuilder().setTask(recentId()));
       case 2 -> write.setCancel(Cancel.newBuilder().setWhere(where()));
@@ -132,6 +133,9 @@ class LogSampleWriter {
                   .setBackoffMs(dice.nextInt(2) * 300L)
                   .setOnOverdue(oneIn(2) ? OnOverdue.HOLD : OnOverdue.REQUEUE));
       case 9, 10, 11, 12, 13 -> write.setEnqueue(enqueue());
+      case 14 ->
+          write.setConfigure(Configure.newBuilder().setLock(aisle()).setCapacity(dice.nextInt(4)));
+      case 15 -> write.setUpdate(furtherStep());
       default -> write.setClaim(claim());
     };
   }
@@ -173,10 +177,12 @@ class LogSampleWriter {
       }
       if (oneIn(2)) {
         task.setLock("l" + dice.nextInt(40));
+      } else if (oneIn(2)) {
+        task.addLocks("l" + dice.nextInt(40)).addLocks(aisle());
       }
       String awaited = recentId();
       if (oneIn(5) && !awaited.equals(task.getId())) {
-        task.addAfter(awaited);
+        task.addAfter(awaited).setOnCancelled(oneIn(2) ? OnCancelled.CANCEL : OnCancelled.CONTINUE);
       }
       if (oneIn(10)) {
         task.clearTag().setReplyTo("outcomes");
@@ -198,6 +204,12 @@ class LogSampleWriter {
         : Update.newBuilder().setQueue(queue());
   }
 
+  private Update.Builder furtherStep() {
+    String task = recentId();
+    String step = recentId();
+    return Update.newBuilder().setTask(task).addAddAfter(step.equals(task) ? "none" : step);
+  }
+
   private Where.Builder where() {
     Where.Builder where = Where.newBuilder().setTag(tag()).setQueue(queue());
     return oneIn(2) ? where : oneIn(2) ? where.clearTag() : where.clearQueue();
@@ -209,6 +221,10 @@ class LogSampleWriter {
 
   private String queue() {
     return "q" + dice.nextInt(3);
+  }
+
+  private String aisle() {
+    return "aisle" + dice.nextInt(3);
   }
 
   private String tag() {
