@@ -69,8 +69,9 @@ class NodeCacheTest(unittest.TestCase):
         self.start("cannot write to", *wrapper, VIEWQ_WARM_UP_AFTER="0", CACHE_DIRECTORY=spare)
 
     def test_none_is_made_unasked_on_a_nearly_full_disk(self) -> None:
-        script = """mount -t tmpfs -o size=$0 none "$1" && source "$2/launch.sh" && given=() tuning=()
-            has_one_core() { false; }; use_node_cache jdk "$1"; echo "${tuning[@]}" """
+        script = """mount -t tmpfs -o size=$0 none "$1" && source "$2/launch.sh"
+            given=() tuning=(); has_one_core() { false; }; use_node_cache jdk "$1"
+            echo "${tuning[@]}" """
         for size, options in ("1000m", ""), ("1100m", "-Dviewq.warmUpSeconds=5"):
             command = ["unshare", "--map-root-user", "--mount", "bash", "-c", script, size]
             said = subprocess.check_output(
