@@ -248,6 +248,25 @@ class AuditTest {
   }
 
   @Test
+  void catchesANextThatPassesAnUrgentTaskBehindOneWithSeveralLocks() throws IOException {
+    assertCaught(
+        Rule.CLAIM_ORDER,
+        (s, lie) -> {
+          s.enqueue(task("t").setLock("dock"));
+          s.enqueue(task("routine").setLock("dock"));
+          s.claim("a", grant("t", 1).setLock("dock"));
+          s.setCapacity("aisle", 0);
+          s.enqueue("rush", task("stuck").addLocks("dock").addLocks("aisle").setPriority(-1));
+          s.enqueue("rush", task("urgent").setLock("dock").setPriority(-1));
+          Claims.Builder next = Claims.newBuilder();
+          if (lie) {
+            next.addTasks(grant("routine", 2).setLock("dock"));
+          }
+          s.completeWithNext("a", "t", 1, next);
+        });
+  }
+
+  @Test
   void catchesAClaimBeyondACapacityAndOneThatLeavesAPlaceUnused() throws IOException {
     for (Rule rule : List.of(Rule.LOCK, Rule.CLAIM_ORDER)) {
       assertCaught(

@@ -80,10 +80,14 @@ final class Story {
   }
 
   Exchange enqueue(NewTask.Builder task) {
+    return enqueue("q", task);
+  }
+
+  Exchange enqueue(String queue, NewTask.Builder task) {
     EnqueuedTask.Builder created = EnqueuedTask.newBuilder().setId(task.getId()).setCreated(true);
     return write(
         "a",
-        Write.newBuilder().setEnqueue(Enqueue.newBuilder().setQueue("q").addTasks(task)),
+        Write.newBuilder().setEnqueue(Enqueue.newBuilder().setQueue(queue).addTasks(task)),
         Reply.newBuilder().setEnqueued(Enqueued.newBuilder().addTasks(created)));
   }
 
@@ -116,6 +120,14 @@ final class Story {
         session,
         Write.newBuilder().setComplete(Complete.newBuilder().setTask(task).setToken(token)),
         Reply.newBuilder().setCompleted(Completed.getDefaultInstance()));
+  }
+
+  void completeWithNext(String session, String task, long token, Claims.Builder given) {
+    Complete.Builder complete = Complete.newBuilder().setTask(task).setToken(token);
+    write(
+        session,
+        Write.newBuilder().setComplete(complete.setNext(claiming().getClaim())),
+        Reply.newBuilder().setCompleted(Completed.newBuilder().setNext(given)));
   }
 
   void setCapacity(String lock, int capacity) {
