@@ -283,7 +283,9 @@ final class PromotionStory {
                           && it.era() < old.era()
                           && it.position() > old.keptTo())
               .max(comparingLong(Enqueued::position));
-      if (last.isPresent()) {
+      // No map fences a removed node, and a majority of such nodes can serve on by themselves.
+      long removed = old.nodes().stream().filter(it -> operator.map().find(it).isEmpty()).count();
+      if (last.isPresent() && 2 * removed < REPLICAS) {
         machines.await(
             "the old side's data is kept",
             PATIENCE_MILLIS,
