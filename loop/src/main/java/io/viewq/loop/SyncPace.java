@@ -4,12 +4,12 @@ import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 
 /**
- * Holds a busy node's log to two syncs in each {@link ReadInterval}. A quick disk would otherwise
+ * Holds a busy node's log to four syncs in each {@link ReadInterval}. A quick disk would otherwise
  * sync for each peer's share of a round, and a sync costs the same CPU however little it carries.
  * It is for the ordering thread.
  */
 public final class SyncPace {
-  private static final int SYNCS_PER_INTERVAL = 2;
+  private static final int SYNCS_PER_INTERVAL = 4;
 
   private final LongSupplier intervalNanos;
   private final LongSupplier nowNanos;

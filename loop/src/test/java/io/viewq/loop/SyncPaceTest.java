@@ -19,8 +19,8 @@ final class SyncPaceTest {
   }
 
   @Test
-  void aBusyOneWaitsOutHalfAnIntervalAndIsWokenThen() {
-    intervalNanos = 1_000;
+  void aBusyOneWaitsOutAQuarterOfAnIntervalAndIsWokenThen() {
+    intervalNanos = 2_000;
     assertThat(pace.tryBegin()).isTrue();
 
     nowNanos += 200;

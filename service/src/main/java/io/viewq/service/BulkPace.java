@@ -12,8 +12,11 @@ import java.util.concurrent.ConcurrentLinkedQueue;
  * methods are for any thread.
  */
 public final class BulkPace {
-  /** Four full batches, so that some are replicated while others are checked or applied. */
-  private static final int WORK_IN_FLIGHT = 4_000;
+  /**
+   * Six full batches, so that some are replicated while others are checked or applied. More would
+   * load little faster, and make claims wait. See journal/decisions/bulk-load.md.
+   */
+  private static final int WORK_IN_FLIGHT = 6_000;
 
   /** So a replica that stays behind slows a load, but does not make it fail. */
   static final long LONGEST_PAUSE_MILLIS = 250;

@@ -16,7 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** Two groups on one node, which has room in flight for four full batches. */
+/** Two groups on one node, which has room in flight for six full batches. */
 final class BulkPaceTest {
   private final RequestMemory memory = new RequestMemory(1L << 40, 0, 1L << 40);
   private final FakeGroup first = new FakeGroup(memory);
@@ -69,11 +69,11 @@ final class BulkPaceTest {
 
     second.pass(BulkPace.LONGEST_PAUSE_MILLIS);
     assertThat(other.result().hasEnqueued()).isTrue();
-    assertThat(answered(load)).isEqualTo(7);
+    assertThat(answered(load)).isEqualTo(11);
   }
 
   @ParameterizedTest
-  @CsvSource({"'', 4", "freezer, 10"})
+  @CsvSource({"'', 6", "freezer, 10"})
   void aNodeOfAnotherSiteSlowsOnlyTheSharedGroups(String site, int answeredAtOnce) {
     FakeZoneSource zones = new FakeZoneSource();
     zones.first = new ZoneSet(site, 0, 1, Set.of(), Map.of());
@@ -88,25 +88,25 @@ final class BulkPaceTest {
   void aLoadSlowsWhileANeighbourIsBehindAndNoAnswerIsHeldBack() {
     memory.bulkPace().setNeighbourBehind(true);
     int logSize = second.logSize();
-    List<Client> load = load(10);
-    assertThat(answered(load)).isEqualTo(4);
-    assertThat(second.logSize()).isEqualTo(logSize + 4);
+    List<Client> load = load(15);
+    assertThat(answered(load)).isEqualTo(6);
+    assertThat(second.logSize()).isEqualTo(logSize + 6);
     assertThat(second.a.send(robot.claim()).tasks()).hasSize(1);
 
     second.pass(BulkPace.LONGEST_PAUSE_MILLIS);
-    assertThat(answered(load)).isEqualTo(8);
+    assertThat(answered(load)).isEqualTo(12);
 
     memory.bulkPace().setNeighbourBehind(false);
     second.pass(Dispatcher.TICK_MILLIS);
-    assertThat(answered(load)).isEqualTo(10);
+    assertThat(answered(load)).isEqualTo(15);
   }
 
   @Test
   void aLoadSlowsWhileItsOwnNodesStoreIsBehind() {
     second.a.store.behind = true;
-    List<Client> load = load(12);
+    List<Client> load = load(18);
     second.pass(BulkPace.LONGEST_PAUSE_MILLIS);
-    assertThat(answered(load)).isEqualTo(8);
+    assertThat(answered(load)).isEqualTo(12);
   }
 
   @Test
@@ -159,14 +159,14 @@ final class BulkPaceTest {
   void aReplicaThatDepartsGivesItsRoomUp() {
     occupy();
     first.a.dispatcher.depart();
-    assertThat(answered(load(5))).isEqualTo(5);
+    assertThat(answered(load(7))).isEqualTo(7);
   }
 
-  /** Leaves four batches in flight in the first group. */
+  /** Leaves six batches in flight in the first group. */
   private void occupy() {
     Device producer = first.open("producer");
     first.a.sending = false;
-    for (int i = 0; i < 4; i++) {
+    for (int i = 0; i < 6; i++) {
       first.a.send(batch(producer));
     }
   }

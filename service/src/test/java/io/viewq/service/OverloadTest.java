@@ -43,10 +43,10 @@ final class OverloadTest extends GroupScenario {
     group.settle();
     Client claim = b.send(robot.claim());
 
-    assertThat(b.outbox).hasSize(5);
+    assertThat(b.outbox).hasSize(7);
     b.sending = true;
     group.settle();
-    assertThat(positionOf(claim)).isLessThan(positionOf(batches.get(4)));
+    assertThat(positionOf(claim)).isLessThan(positionOf(batches.get(6)));
   }
 
   @Test
