@@ -1,8 +1,8 @@
 package io.viewq.api.binary;
 
 import com.google.protobuf.ByteString;
+import io.viewq.api.backend.LatestZoneTable;
 import io.viewq.protocol.Placements;
-import io.viewq.protocol.ZoneTable;
 import io.viewq.protocol.Zones;
 import io.viewq.protocol.wire.ClusterMap;
 import io.viewq.protocol.wire.DescribeCluster;
@@ -19,6 +19,7 @@ public final class Descriptions {
 
   private final LongSupplier version;
   private final Supplier<ClusterMap> map;
+  private final LatestZoneTable zones = new LatestZoneTable();
 
   /** The last answer that the map is unchanged. Clients ping so, thousands of times a second. */
   private volatile Encoded unchanged = new Encoded(Reply.newBuilder().build(), ByteString.EMPTY);
@@ -51,11 +52,11 @@ public final class Descriptions {
     return last.reply() == reply ? last.fields() : null;
   }
 
-  static Reply answer(DescribeCluster question, ClusterMap map) {
+  private Reply answer(DescribeCluster question, ClusterMap map) {
     return Reply.newBuilder().setCluster(partOf(map, question)).build();
   }
 
-  private static ClusterMap partOf(ClusterMap map, DescribeCluster question) {
+  private ClusterMap partOf(ClusterMap map, DescribeCluster question) {
     if (question.getKnownVersion() != 0 && question.getKnownVersion() == map.getVersion()) {
       return heading(map).build();
     }
@@ -63,7 +64,7 @@ public final class Descriptions {
       return map;
     }
     String zone = question.getOnlyZone();
-    int group = ZoneTable.of(map).groupOf(zone);
+    int group = zones.of(map).groupOf(zone);
     GroupPlacement placement = Placements.of(map, group);
     // A client that knows no sites takes it for the shared group's, and so goes to the right nodes.
     Excerpt.Builder excerpt =

@@ -8,6 +8,7 @@ import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.viewq.api.backend.Administration;
 import io.viewq.api.backend.Backend;
 import io.viewq.api.backend.Backend.ReplicaState;
+import io.viewq.api.backend.LatestZoneTable;
 import io.viewq.api.backend.LogEnds;
 import io.viewq.api.backend.NodeVersion;
 import io.viewq.api.backend.SiteSummary;
@@ -47,6 +48,7 @@ final class NodePages {
   private static final int ANSWER_WITHIN_SECONDS = 4;
 
   private final Backend backend;
+  private final LatestZoneTable zoneTable = new LatestZoneTable();
   private final PrometheusRegistry registry;
   private final Surveyor surveyor;
   private final PrometheusTextFormatWriter metricsWriter = PrometheusTextFormatWriter.create();
@@ -86,7 +88,7 @@ final class NodePages {
     ByteArrayOutputStream text = new ByteArrayOutputStream();
     try {
       metricsWriter.write(text, SiteMetrics.seenWith(zones, registry.scrape()));
-      metricsWriter.write(text, QueueMetrics.of(queues, ZoneTable.of(backend.clusterMap())));
+      metricsWriter.write(text, QueueMetrics.of(queues, zoneTable.of(backend.clusterMap())));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -99,7 +101,7 @@ final class NodePages {
   }
 
   private Response zoneLoads(Backend.Queues found) {
-    ZoneTable zones = ZoneTable.of(backend.clusterMap());
+    ZoneTable zones = zoneTable.of(backend.clusterMap());
     Map<String, Long> loads = new TreeMap<>();
     found.queues().stream()
         .filter(queue -> queue.getZoneWritesPerSecond() > 0)
@@ -118,7 +120,7 @@ final class NodePages {
 
   Response placement(String zone) throws InvalidRequestException {
     ClusterMap map = backend.clusterMap();
-    ZoneTable zones = ZoneTable.of(map);
+    ZoneTable zones = zoneTable.of(map);
     int group = zones.groupOf(Fields.name("zone", zone));
     List<Integer> replicas = Placements.of(map, group).getReplicasList();
     List<NodeAddress> nodes =
@@ -134,7 +136,7 @@ final class NodePages {
 
   Response cluster() {
     ClusterMap map = backend.clusterMap();
-    List<Integer> groups = ZoneTable.of(map).groups();
+    List<Integer> groups = zoneTable.of(map).groups();
     return Response.ok(
         json -> {
           json.put("cluster_id", map.getClusterId())

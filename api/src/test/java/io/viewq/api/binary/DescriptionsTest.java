@@ -7,6 +7,7 @@ import io.viewq.protocol.wire.ClusterMap;
 import io.viewq.protocol.wire.DescribeCluster;
 import io.viewq.protocol.wire.GroupPlacement;
 import io.viewq.protocol.wire.NodeAddress;
+import io.viewq.protocol.wire.Site;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -24,7 +25,24 @@ class DescriptionsTest {
     map.setVersion(2);
 
     assertThat(descriptions.answer(first).getCluster()).isEqualTo(map.build());
-    assertThat(descriptions.answer(second)).isEqualTo(Descriptions.answer(second, map.build()));
+    assertThat(descriptions.answer(second))
+        .isEqualTo(new Descriptions(map::getVersion, map::build).answer(second));
+  }
+
+  @Test
+  void anExcerptFollowsItsZoneToTheGroupOfANewVersion() {
+    ClusterMap.Builder map = MAP.toBuilder();
+    Descriptions descriptions = new Descriptions(map::getVersion, map::build);
+    DescribeCluster question = DescribeCluster.newBuilder().setOnlyZone("dock").build();
+    assertThat(descriptions.answer(question).getCluster().getGroupsList())
+        .containsExactly(MAP.getGroups(Zones.groupOf("dock", 640)));
+
+    GroupPlacement placement = GroupPlacement.newBuilder().addReplicas(1).build();
+    map.setVersion(4)
+        .addSites(Site.newBuilder().setName("dock").setFirstGroup(641).addGroups(placement));
+
+    assertThat(descriptions.answer(question).getCluster().getGroupsList())
+        .containsExactly(placement);
   }
 
   @Test
@@ -49,7 +67,7 @@ class DescriptionsTest {
   }
 
   private static ClusterMap answer(DescribeCluster.Builder question) {
-    return Descriptions.answer(question.build(), MAP).getCluster();
+    return new Descriptions(MAP::getVersion, () -> MAP).answer(question.build()).getCluster();
   }
 
   private static ClusterMap mapOf(int nodes, int groups) {
