@@ -39,7 +39,7 @@ Nothing makes a copy serve yet. But a copy hands its store to a replica when its
 - A snapshot resumes after a cut, but not after a restart of either node.
 - A load that outruns the spool's thread costs a whole copy.
 - A copy whose digests differ is taken again once in a process's life. After that it stops.
-- A directory that is recovered from a map without the standby forgets it, and the keepers delete their copies. That needs every node that knew of it to be out of reach.
+- A directory that is recovered from a map without the standby forgets it, if every node that knew of it is out of reach. The keepers at first deleted their copies then, which may be a lost site's last. They now set them aside. To take the standby back was rejected, since a node's old map cannot tell a forgotten one from a removed one.
 - The host must be a site. Nodes without one keep no copies.
 
 **Tests.** `StandbyScenariosTest` and the seeds from 4000000000 on, under `StandbyChecker`, with five planted bugs. `StandbyTest` has the commands and backups on real nodes.

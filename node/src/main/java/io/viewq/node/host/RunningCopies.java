@@ -70,6 +70,12 @@ public final class RunningCopies {
    */
   private Set<Integer> covered = Set.of();
 
+  /** The copies that were here when the directory's era changed, and that no map has had since. */
+  private final Set<Integer> perhapsForgotten = new HashSet<>();
+
+  /** It begins at 0, since the node may have stopped just after it saved a recovered map. */
+  private long directoryEra;
+
   private boolean isTicking;
 
   RunningCopies(
@@ -131,6 +137,11 @@ public final class RunningCopies {
   void follow(Topology saved) {
     map = saved;
     covered = Standbys.groupsKeptBy(map, node.self());
+    if (map.directoryEra() != directoryEra) {
+      directoryEra = map.directoryEra();
+      perhapsForgotten.addAll(copies.keySet());
+    }
+    perhapsForgotten.removeAll(covered);
     prepareForks();
     work.follow(map, copies.values());
     keepTicking();
@@ -266,6 +277,11 @@ public final class RunningCopies {
     } else if (isKept
         && !hosted.isSetAside("it is faulty, and may be the last that a promotion has")) {
       return;
+    } else if (perhapsForgotten.contains(group)
+        && !copy.isEmpty()
+        && !hosted.isSetAside(
+            "the recovered directory lacks its standby, and may have forgotten it")) {
+      return;
     } else if (!covered.contains(group) || (isMovingHere(group) && hosted.asSource().isEmpty())) {
       stop(hosted, _ -> {}, () -> delete(group));
     } else if (isMovingHere(group) && mayHandOver.getAsBoolean()) {
@@ -294,6 +310,7 @@ public final class RunningCopies {
 
   private void stop(HostedCopy hosted, Consumer<Dispatcher> lastWork, Runnable then) {
     copies.remove(hosted.group());
+    perhapsForgotten.remove(hosted.group());
     running.removeState(hosted.group());
     node.tap().copyStopped(hosted.group());
     hosted.copy().close();

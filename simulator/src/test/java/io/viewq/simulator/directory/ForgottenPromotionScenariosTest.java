@@ -7,12 +7,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.viewq.cluster.topology.Fence;
 import io.viewq.cluster.topology.Fences;
+import io.viewq.cluster.topology.MapChange;
 import io.viewq.cluster.topology.Standbys;
 import io.viewq.group.NodeId;
 import io.viewq.simulator.cluster.Node;
 import io.viewq.simulator.core.Trace;
 import io.viewq.simulator.core.World;
 import io.viewq.simulator.directory.DirectoryStory.OldCopies;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -22,7 +24,9 @@ final class ForgottenPromotionScenariosTest {
   private static final String ZONE = SITE + "-dock";
   private static final int PATIENCE_MILLIS = 60_000;
 
-  private final PromotionStory story = new PromotionStory(new World(1, Trace.Printing.NONE), "");
+  private final List<String> log = new ArrayList<>();
+  private final PromotionStory story =
+      new PromotionStory(new World(1, new Trace.Printing(0, this::keepIfLogged)), "");
   private final Operator operator = story.operator;
   private final Machines machines = story.machines;
   private final List<Node> old = story.machinesAt(SITE);
@@ -81,6 +85,30 @@ final class ForgottenPromotionScenariosTest {
     assertThat(operator.map().splits()).hasSize(2).last().matches(it -> !it.isDecided());
     story.story.reunite();
     assertThat(operator.map().splits().getLast().isCalledOff()).isTrue();
+  }
+
+  @Test
+  void theCopiesOfAForgottenStandbyAreSetAsideButThoseOfARemovedOneDeleted() {
+    story.addStandby(REPLICAS);
+    assertThat(story.awaitCopied()).isNotEmpty();
+
+    story.story.forget(before, Set.of());
+    story.story.reunite();
+
+    assertThat(log).filteredOn(it -> it.contains("may have forgotten")).hasSize(REPLICAS);
+    story.addStandby(REPLICAS);
+    assertThat(story.awaitCurrent()).isTrue();
+    log.clear();
+    assertThat(operator.change(new MapChange.RemoveStandby(SITE))).isPresent();
+    machines.runFor(3_000);
+    assertThat(log).filteredOn(it -> it.contains("is deleted")).hasSize(REPLICAS);
+    assertThat(log).noneMatch(it -> it.contains("may have forgotten"));
+  }
+
+  private void keepIfLogged(String line) {
+    if (line.contains("logs:")) {
+      log.add(line);
+    }
   }
 
   private Fence promote() {
