@@ -53,7 +53,7 @@ It does send 56% fewer packets, and was not timed between real machines, where r
 | change | gain by itself |
 |---|---|
 | **Rounds only while connections have at most 25 requests a second each** | The closed loop above: 89,000 against 65,000, at 110 µs an operation against 109 |
-| Rounds of 2.4 ms | By the first table, about 17 µs for 0.6 ms |
+| Rounds of 2.4 ms, [later undone](#back-to-18-ms) | By the first table, about 17 µs for 0.6 ms |
 
 The first was the surprise. A client that sends its next request at once cannot get more than one through in two rounds, and its requests come in batches by themselves. A connection with 40 ms between requests is not waiting for the node.
 The price is paid by a steady load on a few shared connections. It is answered sooner, and by [earlier figures](request-path.md#pacing) takes about a tenth more CPU.
@@ -68,3 +68,23 @@ The price is paid by a steady load on a few shared connections. It is answered s
 | Holding a pong until the waiting claim before it is answered | Not built. By counts it would save 4 µs |
 | A node's heartbeat in place of waiting clients' pings | Not built. It would save only their reading, about 6 µs, and needs a new revision of the protocol and of both clients |
 | Reading sockets without Netty's pipeline | Not built. In a profile the pipeline and its TLS handler had under 2% of a node, apart from the kernel and BoringSSL |
+
+## Back to 1.8 ms
+
+[Three runs of each build](../measurements/the-new-engine.md#three-runs-each-at-9769e088) then gave a claim a median of 4.9 ms, against 4.5 in 0.4.0. The cause was the longer round. It also spaced the syncs by 1.2 ms instead of 0.9, since `SyncPace` allows a fixed number in each.
+
+Variants took turns every third of a second in one cluster, on a calm host, at 30,000 a second with half a million tasks. Each had about 59,000 timed writes.
+CPU here includes the load's own processes, so only its differences compare with the tables above. The last column adds half a round to the median.
+
+| round, ms | syncs in each | CPU-µs an operation | a write in its node: p50, ms | p90 | p99 | with the wait to be read |
+|---|---|---|---|---|---|---|
+| 2.4 | 2 | 476 | 2.66 | 3.6 | 5.6 | 3.86 |
+| 1.8 | 2 | 523 | 2.48 | 3.9 | 6.2 | 3.38 |
+| **1.8** | **4** | 530 | 2.23 | 3.6 | 6.0 | **3.13** |
+| 1.5 | 2 | 533 | 2.31 | 3.5 | 5.8 | 3.06 |
+
+The shorter round by itself gains 0.5 ms, which would only have matched 0.4.0. Four syncs gain 0.25 ms more for 7 µs, so both were taken. Rounds of 1.5 ms are as good on this load.
+
+**The price is 54 µs, about a sixth of the nodes' CPU if it all falls on them**, where the first table had led me to expect 17 for the round. Some of it is probably the load's, which gets its answers in smaller batches.
+So this moves away from the aim for CPU, which was out of reach anyway, to keep the rule that nothing gets slower. The p99 did not fall: 6.0 in the node against 5.6, after up to 0.6 ms less in the socket.
+Rounds of 2.4 ms with four syncs were not timed, and may be the better trade.

@@ -238,3 +238,25 @@ A limit for each node could cost most where one node sends everything. Two milli
 Three pairs of runs with 40,000 devices had each given the new build a higher p99. Four more pairs, with 12,000 devices, 30,000 operations a
 second and 30 s each, did not: 13.5, 8.7, 9.2 and 8.4 ms at `7b5c2d2`, and 8.6, 13.4, 8.6 and 11.0 ms at `da0c571`. Both have a few stalls of 30 to 140 ms in
 a run, and how many there are decides the p99. Their cause was not found. The threads that had been added took 0.003 cores.
+
+## Six batches in flight
+
+With [the new engine](../measurements/the-new-engine.md) a load left half of 32 cores idle, and `BulkPace` still had the limit that suited the old one.
+Variants took turns every two thirds of a second during one warehouse load, with payloads of 40 bytes and five nodes. Each ran for about 5 s in all, and the host took 2 to 4 cores. The waits are in the node, for about 350 small writes each, so a p99 is rough.
+
+| batches in flight on a node | lag allowed beyond `DelayTarget`, ms | tasks a second | others' p50, ms | p90 | p99 | batches followed by a pause | idle cores |
+|---|---|---|---|---|---|---|---|
+| 4, as before | 10 | 270,000 | 10 | 22 | 72 | 20% | 16 |
+| **6** | **10** | **358,000** | 13 | 25 | 37 | 37% | 12 |
+| 4 | 30 | 318,000 | 13 | 29 | 127 | 6% | 12 |
+| 6 | 30 | 342,000 | 14 | 32 | 48 | 14% | 12 |
+| 8 | 30 | 386,000 | 15 | 31 | 47 | 8% | 12 |
+| 8 | No pauses for lag | 373,000 | 21 | 55 | 123 | 0% | 10 |
+
+Six gain about a third for 3 ms. The third and fourth rows suggest that a rate is good to a tenth. The pauses stay as they were: they guard a slow replica, and without them the load is no faster and others wait far longer.
+
+Separate loads of `bench/wide`, of 2 million tasks each into one cluster, had shown nothing. Their zones are even and their payloads have 200 bytes. The unchanged build ranged from 231,000 to 432,000, and 8 and 16 batches gave 352,000 to 461,000.
+They did show that [slices](slices.md) cost nothing on fast links: 432,000 and 274,000 with them, and 424,000 and 264,000 without in the loads next to those.
+
+A profile of the warehouse load gave applying 33% of the nodes, ordering 15%, the store's flushes and writers 18%, and the collector 12%. Hashing the ids into their index is the largest part of applying, with 7%.
+Another 3% is the collector's barrier at each compiled method's first call in a cycle.

@@ -41,3 +41,21 @@ The middle column lacks other changes too, but none to reading events. The parts
 The recall is about twice as fast, from the new state machine alone. Its profile is flat: taking a task from its run has 35%, archiving it 19%, the tag's index 14% and its event 7%. So nothing was changed for it.
 
 **Not shown:** any of this on five nodes under load. `--scenario recall` scales its wave by the fleet, so a small run of it says nothing about 50,000. In the one run on a quiet machine, the new build's figures were lost from the output.
+
+## Over HTTP, profiled
+
+`bench/wide`'s reader takes about as much CPU to parse a page as the node takes to make it, and the two take turns. So even a node that cost nothing would be only about twice as fast there.
+A reader that parses just the cursor read 256,000 events of 256 zones, with one node on two quiet cores. The builds took turns, and each figure is the median of 18 to 33 readings.
+
+| ms taken / the node's CPU-ms | first run | second | third |
+|---|---|---|---|
+| 0.4.0 | 686 / 818 | 766 / 895 | |
+| The new build | 558 / 637 | 622 / 669 | 587 / 604 |
+| With fields found by hand, and not by protobuf's reader; and with a group's run of events merged at once | | | 561 / 615 |
+| With the last block that was read kept in each group | | | 544 / 563 |
+| With both | | 527 / 579 | 530 / 558 |
+
+So the node is **1.23 times as fast** as 0.4.0, and would be about 1.4 with both changes. Neither was kept. The first is within the noise, and is a second parser. The second gains 7%, for up to 17 KB a group that no share of the heap counts.
+
+Writing JSON has 27% of the node, reading the groups' blocks 14%, and merging 6%. Much of the rest is paid for each group: a page of 1,000 asks all 64 for 16 events, each with a request, a barrier, a cursor and a block of 256.
+Larger pages would spread that, but change the documented limit.

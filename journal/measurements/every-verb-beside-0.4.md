@@ -31,4 +31,12 @@ One node and its loader shared two cores, with 400,000 tasks in 256 zones. In `s
 `import` now [reads each row that has an `after`](../decisions/earlier-steps.md) before it sends anything, and did so 64 at a time. That window now doubles with each round trip, up to 2,048 reads or about 4 MiB of the largest task seen.
 It should help where reads wait for other nodes. **Here, where two cores were the limit, no gain shows above the noise**, and steps take up to a quarter longer than in 0.4.0, not twice as long.
 
-A plain `import` was slower in two pairs of three, with about the same CPU on the node. Its cause was not sought. One node sends no slices, so their cost is still unmeasured.
+A plain `import` was slower in two pairs of three, with about the same CPU on the node. **That was noise.** These later runs have 0.4.0 and `c9fd831f`, the last with counters added:
+
+| | 0.4.0 | new |
+|---|---|---|
+| Checking 600,000 rows with `--dry-run`, on two quiet cores, s | 4.7; 5.3; 6.2 | 5.0; 5.4; 5.6 |
+| Importing them into one node, both builds at once on two busy cores each: the importer's and the node's CPU-s | 11.9 and 15.4 | 12.4 and 14.4 |
+| Importing 1.5 million into five nodes on 32 calm cores, thousands a second. The first of each is cold, and the time ran out in 0.4.0's third | 166; 207 | 177; 213; 217 |
+
+On two cores the compiler takes about two fifths of both processes, and one build's runs differ by more than the builds do. Less inlining and huge pages for the importer gained nothing that showed, and the quick compiler alone took twice as long.

@@ -60,3 +60,18 @@ A fifth of the apply threads' time is admission and answers. The rest is done fi
 
 At 30,000 a second, each cheaper way to order [costs a millisecond for 30 to 40 µs](../decisions/beat.md). Applying and the client threads take about 100 and 85 µs there, five and twenty times their saturated cost.
 Half of the client threads' time is the kernel's sockets and TLS, for one request at a time on a cold connection.
+
+## Three more tries
+
+These took turns within one cluster, as above, for about 2.5 to 4 s each. The last variant changes nothing for many zones, and still differs by 4%, so that is the noise. None was kept.
+
+| variant | `./viewq bench`, thousands a second | with `--zones 1` |
+|---|---|---|
+| As it is | 374 | 192 |
+| An apply thread prefers the groups that it had last, unless another's turn is 0.5 ms overdue | 382 | |
+| The same with 4 ms | 366 | 193 |
+| Turns of 8 events, not 64 | | 201 |
+| Clients hedge only after 500 ms | 360 | 189 |
+
+I had hoped that a group which stays on one thread would find its rows in that core's cache. Turns on the same thread rose from 33% to 54 and 66%, for no gain. At 30,000 a second it saved 2.5% of the CPU.
+On one zone 4.6% of the ordered writes were hedged copies, whose searches for the first result stand out in a profile. Without them the rate was the same.

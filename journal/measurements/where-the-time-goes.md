@@ -110,3 +110,20 @@ What stands in the way now:
 - **With a deep one, reads and the collector.** [A read of RocksDB costs 70 µs](../decisions/deep-backlog-reads.md#what-stands-in-the-way), and the collector takes an eighth of a node. Rewriting the rules would save only about 2 µs of a follower's 14.
 - **At the peak, nothing is warm.** A group's turn has one or two messages, and a connection one request. Each cheaper way to order [adds a millisecond to save 30 to 40 µs](../decisions/beat.md).
 - **On many machines, the slowest host.** [Among 500](a-thousand-machines.md) a claim took 15 ms against a limit of 8, while the middle server idled for 1.7 of its four cores. Ten starved load machines made the tail. The wait that may be viewq's own comes with each new map, and its cause is not known.
+
+## The targets of 0.5.0 that stay missed
+
+Two settings changed after `9769e088`. [Shorter rounds and more syncs](../decisions/beat.md#back-to-18-ms) take 0.7 ms off a write's median at the peak, for more CPU. [Six batches in flight](../decisions/bulk-load.md#six-batches-in-flight) load about a third faster.
+`import` proved [no slower than in 0.4.0](every-verb-beside-0.4.md#bulk-loads). The ratios to 0.4.0 below are from before those changes. [The manual](../../docs/reference/performance.md) has the release's figures.
+
+| measure | target | reached | the cause, as measured | designs tried |
+|---|---|---|---|---|
+| `bench/compare`, 64 queues | 2.5 | 1.6 to 2.0 | The load and the nodes keep 25 of 32 cores busy. The target leaves the nodes 26 µs, and applying alone takes 20 | [No window, gathering, time slices, and groups that keep their thread](what-saturation-waits-for.md); [a beat](../decisions/beat.md); [other collectors](../decisions/garbage-collector.md) |
+| One queue; `--zones 1` | 3; 2 | 1.7; 1.74 | Every replica applies the group on one thread, which is busy for 84% of the time at 3.9 µs an operation. Admitting and answering are already shared among all five | [Loading rows ahead](../decisions/applying-from-bytes.md), which stays; [shorter turns, and no hedging](what-saturation-waits-for.md#three-more-tries). The compiler's speculation gains a tenth, and slows failovers |
+| CPU at saturation | 0.5 | 0.58 | Applying is over half, and is done five times. The profile is flat | The same; and [an estimate for a rewritten core](../decisions/deep-backlog-reads.md#why-the-rules-were-not-rewritten) |
+| CPU at 30,000 a second | 0.55 | 0.81, and now more | Each request finds its connection and group cold, and a tenth of a node is the kernel's switching and waking of threads. Larger batches save CPU only by making claims slower than in 0.4.0 | [Rounds, paced syncs and a beat](../decisions/beat.md), of which the longer round was undone; groups that keep their thread, for 2.5% |
+| The same over HTTP | 0.6 | 0.92 | [HTTP's own parts are under 7% of a node](../decisions/http-cost.md#how-much-is-https-own). The rest is the row above, and four requests in five arrive at a follower | JSON straight into a frame, which stays. Nothing more was tried |
+| Loading | 1.5 | Not timed in turn | The pace held it to 270,000 a second with half the cores idle. Without pauses and with twice the room it reaches only 373,000, with 10 cores idle and 4 taken by the host | [Five other paces, and no slices](../decisions/bulk-load.md#six-batches-in-flight) |
+| Events over HTTP | 1.5 | 1.1; 1.23 for the node alone | The reader's parsing is half of the time. A page asks 64 groups for 16 events each | [A kept block, and a parser by hand](../decisions/events-as-bytes.md#over-http-profiled), which together reach about 1.4 |
+| A warehouse follower's time; its bytes | 0.5; 900 | 0.7 to 0.95; 1,395 | Of the apply thread's bytes, 16% are the benchmark's reading of its log, 11% blocks read for cancels and updates, 10% write-backs and 8% the task itself. The rest is dozens of small objects | [Rows as objects](../decisions/rows-as-objects.md), and [applying from bytes](../decisions/applying-from-bytes.md). Nothing more: at this rate the collector takes under 3% of a node |
+| 40 million tasks, with a cold cache | 0.6 | Not measured at `9769e088` | [A read of RocksDB costs 70 µs](../decisions/deep-backlog-reads.md#what-stands-in-the-way) | A filter of stored keys, and blocks that go ahead, which both stay |

@@ -35,7 +35,7 @@ public final class ReadInterval {
 
   private static final long BUSY_NANOS = MICROSECONDS.toNanos(1_000);
 
-  /** 2.4 ms would save a twentieth of the CPU, and add about 0.6 ms to every wait. */
+  /** 2.4 ms would save about a tenth of the CPU, and add half a millisecond to the median wait. */
   private static final long VERY_BUSY_NANOS = MICROSECONDS.toNanos(1_800);
 
   private record Sample(long atMillis, long requests, long intervalNanos) {}
