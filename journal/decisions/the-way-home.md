@@ -20,7 +20,7 @@ What the simulator showed:
 
 - **Leavers were copied whole after all**, six times in a switch there and back. The log of the second leaver begins a few entries after the first one's end, so the first was told that its entries were gone. A copy that lags by under 5 s now asks the site instead.
 - **A zone that was moving away lost its standby** when the switch ended, since its seats were still at the old place. The switch now waits for it.
-- **A shared group counted as the site's**, in 2 of 251 seeds, since two places together had its majority. Each place is now judged alone.
+- **A shared group counted as the site's**, in 2 of 251 seeds, since two places together had its majority. Each place is now judged alone. With only two sites one of them has that majority for good, and a switch on real nodes waited for ever. A shared group now never counts.
 
 A wrong guess was that the puller should give way while a group moves to it, as it did for single zones. In a switch that would change the puller 24 times. Another keeper now pulls only that group.
 

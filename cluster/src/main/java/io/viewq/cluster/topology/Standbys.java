@@ -63,12 +63,12 @@ public final class Standbys {
 
   /**
    * Whether that site's standby copies the group: from when the group is meant for the site, and
-   * until it has moved away. The shared groups have seats at every site, so one that joins them has
-   * left once the site no longer has its majority.
+   * until it has moved away. A shared group has none, wherever its seats are. One that was split
+   * off those may begin with a seat at any site, so it counts only where it has its majority.
    */
   public static boolean covers(Topology map, String site, int group) {
     String home = map.siteOf(group);
-    if (home.equals(site) || map.splitOf(group).isEmpty()) {
+    if (home.equals(site) || home.isEmpty() || map.splitOf(group).isEmpty()) {
       return home.equals(site);
     }
     // Until it is founded, its only rows may be those that the parent has yet to fork.

@@ -52,6 +52,29 @@ class SwitchesTest {
     assertThat(standby().keepers()).hasSize(3).isSubsetOf(HOST);
   }
 
+  /** With two sites, each shared group has its majority at one of them. */
+  @Test
+  void aSharedGroupThatWasSplitOffHoldsNoSwitchUp() {
+    Rehearsal two = new Rehearsal(".".repeat(6), "hhhaaa", 1, 1, 3);
+    two.map = two.map.withLevel(3);
+    two.make(new MapChange.AddStandby("a", "h", 10, 0));
+    List<Integer> own = Standbys.groupsOf(two.map, "a");
+    two.make(new MapChange.MoveZones(List.of("returns"), ""));
+    GroupSplit split = two.map.splits().getFirst();
+    two.map
+        .replicasOf(split.parent())
+        .forEach(it -> two.make(new MapChange.Copied(split.child(), it)));
+    two.make(
+        new MapChange.Moved(split.child(), two.map.group(split.child()).assignment().lineup()));
+    two.settle();
+
+    for (String place : List.of("h", "a")) {
+      assertThat(Standbys.groupsOf(two.map, "a")).isEqualTo(own);
+      two.make(new MapChange.SwitchSite("a", place)).settle();
+      assertThat(Switches.isUnderWay(two.map, "a")).isFalse();
+    }
+  }
+
   @Test
   void noOtherChangeMovesTheGroupsHome() {
     switchTo("h").settle();
