@@ -167,18 +167,28 @@ final class SampleStory {
             {'id': '%1$s-f', 'payload': 6, 'locks': ['%1$s-p4', '%1$s-closed']}]}
           """,
           part);
+      String backlog = // It goes into runs, but for the few that are delayed.
+          IntStream.range(0, BACKLOG)
+              .mapToObj(
+                  i ->
+                      "{'payload': %2$d, 'delay_ms': %3$d, 'locks': ['%1$s-bin%2$d', '%1$s-closed']}"
+                          .formatted(part, i, i < BACKLOG - 5 ? 0 : 86_400_000))
+              .collect(joining(","));
+      office.send("enqueue", "{'queue': '%s-aisles', 'tasks': [%s]}", part, backlog);
       String claim = "{'queues': ['%s-aisles'], 'max': 9, 'lease_ms': 86400000}";
       long token = robot.write("claim", claim, part).at("/tasks/0/token").asLong();
       Stream.of("aisle", "closed", "p2").forEach(lock -> read("locks/" + part + "-" + lock));
       read("tasks/" + part + "-b/history");
-      read("queues/" + part + "-aisles/tasks?state=ready");
+      read("queues/" + part + "-aisles/tasks?state=ready&limit=1000");
+      read("queues/" + part + "-aisles/tasks?state=delayed");
+      read("queues/" + part + "-aisles");
 
       laterWrites.addAll(
           List.of(
               () -> robot.next("claim", "{'task': '%s-d'}", part),
               () -> robot.next("complete", "{'task': '%s-a', 'token': %d}", part, token),
               () -> robot.next("claim", claim, part),
-              () -> office.next("configure", "{'lock': '%s-closed', 'capacity': 1}", part),
+              () -> office.next("configure", "{'lock': '%s-closed', 'capacity': 5}", part),
               () -> robot.next("claim", claim, part)));
     }
 

@@ -13,7 +13,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HexFormat;
 import java.util.List;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -39,10 +38,11 @@ class EarlierLogsTest {
     }
   }
 
-  @Test
-  void eachEntryOfLevel2GivesItsOriginalResultAndDigest() throws IOException {
+  @ParameterizedTest
+  @ValueSource(strings = {"0.4.0", "0.5.0"})
+  void eachEntryFromLevel2OnGivesItsOriginalResultAndDigest(String release) throws IOException {
     LogPlayer player = new LogPlayer(LogPlayer.SMALL_LIMITS);
-    List<Line> log = read("0.4.0");
+    List<Line> log = read(release);
     assertThat(log).hasSize(1_500);
     for (Line line : log) {
       Outcome outcome = player.deliver(new LogReader().read(line.message()), line.time());
