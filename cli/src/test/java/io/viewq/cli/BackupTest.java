@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.protobuf.ByteString;
 import io.viewq.admin.Directories;
 import io.viewq.admin.ExitCode;
+import io.viewq.admin.backup.Backup;
 import io.viewq.admin.local.Launcher;
 import io.viewq.admin.local.LocalCluster;
 import io.viewq.admin.local.LocalNode;
@@ -25,6 +26,8 @@ import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.protocol.wire.NewTask;
 import io.viewq.protocol.wire.ReadEvents;
 import io.viewq.protocol.wire.Request;
+import io.viewq.protocol.wire.Search;
+import io.viewq.protocol.wire.Sought;
 import io.viewq.protocol.wire.TaskState;
 import io.viewq.protocol.wire.Write;
 import java.io.IOException;
@@ -121,6 +124,14 @@ class BackupTest {
       Zone dock = client.zone("dock");
       assertThat(dock.task("finished").run().getState()).isEqualTo(TaskState.COMPLETED);
       assertRefused(dock.task("lost"), ErrorCode.TASK_NOT_FOUND);
+      Search quarantines = Search.newBuilder().setSought(Sought.QUARANTINES).build();
+      Backup taken = Backup.open(backup);
+      assertThat(client.search(quarantines).run().getQuarantinesList())
+          .isNotEmpty()
+          .allSatisfy(
+              it ->
+                  assertThat(it.getKeptPosition())
+                      .isEqualTo(taken.frozen(it.getGroup()).position()));
       assertThat(dock.history("finished").run()).hasSize(3);
       assertThat(client.events(after(cursorAtBackup)).run().getEventsList()).isEmpty();
       assertRefused(client.events(after(laterCursor)), ErrorCode.EVENTS_EXPIRED);

@@ -1,5 +1,6 @@
 package io.viewq.state;
 
+import io.viewq.group.View;
 import io.viewq.protocol.Replies;
 import io.viewq.protocol.ZonePrefix;
 import io.viewq.protocol.wire.ErrorCode;
@@ -35,7 +36,16 @@ record EraRules(StateMachine state) {
     state.level().raiseTo(LEVEL, position);
     state.sessions().endAllBelow(firstNumber + position);
     state.board().skipTokensTo(firstNumber + tokenOffset);
-    state.board().beginQuarantine(state.era(), position - 1);
+    state.board().beginQuarantine(state.era(), lastPositionBefore(position));
+  }
+
+  /** A restore's own view has taken a position that the old history gave to a lost entry. */
+  private long lastPositionBefore(long position) {
+    boolean followsRestore =
+        state.checkpoint().views().stream()
+            .filter(it -> it.position() == position - 1)
+            .anyMatch(it -> it.view().cause() == View.Cause.RESTORED && !it.view().founded());
+    return position - (followsRestore ? 2 : 1);
   }
 
   Outcome apply(Resume resume, long position) {
