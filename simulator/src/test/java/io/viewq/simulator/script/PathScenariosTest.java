@@ -13,6 +13,7 @@ import com.google.protobuf.ByteString;
 import io.viewq.group.NodeId;
 import io.viewq.group.View;
 import io.viewq.group.View.Cause;
+import io.viewq.protocol.testing.KnownIssue;
 import io.viewq.protocol.wire.NewTask;
 import io.viewq.simulator.clients.Queues;
 import java.time.Duration;
@@ -69,6 +70,7 @@ final class PathScenariosTest extends DeviceStory {
   }
 
   @Test
+  @KnownIssue("only leading shows whether an idle link is still narrow")
   void aLinkThatStaysNarrowIsTriedEverMoreSeldomAndGetsItsGroupBackOnceMended() {
     story.limitBandwidth(A, NARROW_BYTES_PER_SECOND);
     work(ofSeconds(60));

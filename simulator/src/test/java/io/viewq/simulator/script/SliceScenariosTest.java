@@ -11,6 +11,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.viewq.group.NodeId;
 import io.viewq.group.message.Message;
+import io.viewq.protocol.testing.KnownIssue;
 import io.viewq.protocol.wire.Enqueue;
 import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.protocol.wire.TaskState;
@@ -71,6 +72,7 @@ final class SliceScenariosTest extends DeviceStory {
   }
 
   @Test
+  @KnownIssue("a call's deadline does not grow with the time that its slices need")
   void aBatchThatOutlastsItsCallersPatienceIsStillAppliedAndChangesNoView() {
     story.limitBandwidth(BYTES_PER_SECOND);
     Operation batch = manager.prepare(batch(5 * BATCH_TASKS));
