@@ -8,6 +8,7 @@ import io.viewq.cluster.topology.MapChange;
 import io.viewq.cluster.topology.Topology;
 import io.viewq.cluster.topology.UnheardNodes;
 import io.viewq.group.NodeId;
+import io.viewq.node.host.HostedReplicas;
 import io.viewq.protocol.testing.KnownIssue;
 import io.viewq.simulator.cluster.Node;
 import io.viewq.simulator.cluster.RunningNode;
@@ -212,6 +213,51 @@ final class ForgottenScenariosTest {
     operator.adopt(history());
     story.finish();
     assertThat(story.isServed(own)).isTrue();
+  }
+
+  @Test
+  @KnownIssue("a view that formed before its nodes heard of the later era is never ended")
+  void aGroupThatOldDisksFormAgainAfterItsRecoveryLooksReadyAndRefusesAll() {
+    story = new DirectoryStory(new World(1, Trace.Printing.NONE), 3, List.of("", "east"), 3);
+    machines = story.machines;
+    operator = story.operator;
+    old = story.copy();
+    List<Node> seats = List.of(machine(1), machine(2), machine(3));
+    story.forget(old, Set.of(machine(3)));
+    machines.reunite();
+    machines.cutOff(List.of(machine(3)));
+    story.recoverGroups();
+    machines.runFor(3_000);
+    var _ = story.owners.suspend();
+
+    // The recovered disks are lost, and the nodes that know of their era are out of reach.
+    for (Node lost : seats.subList(0, 2)) {
+      lost.crash();
+      lost.install(old.files().get(lost));
+      lost.wipe();
+    }
+    old.keeper().rollBack(old.disk());
+    machines.reunite();
+    machines.cutOff(List.of(machine(4), machine(5), machine(6)));
+    seats.subList(0, 2).forEach(Node::reboot);
+    seats.subList(0, 2).forEach(Node::start);
+    machines.runFor(5_000);
+    machines.reunite();
+    machines.runFor(15_000);
+
+    assertThat(operator.replicasOf(0)).hasSize(3).allMatch(it -> it.status().ready());
+    assertThat(seats).noneMatch(ForgottenScenariosTest::servesSharedGroup);
+    seats.forEach(Node::crash);
+    seats.forEach(Node::start);
+    machines.runFor(5_000);
+    operator.recoverDirectory();
+    story.recoverGroups();
+    machines.runFor(5_000);
+    assertThat(seats).allMatch(ForgottenScenariosTest::servesSharedGroup);
+  }
+
+  private static boolean servesSharedGroup(Node machine) {
+    return new HostedReplicas(machine.running().orElseThrow().host()).serves(0);
   }
 
   @Test
