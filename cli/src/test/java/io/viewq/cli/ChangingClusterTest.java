@@ -63,11 +63,13 @@ class ChangingClusterTest extends SecureNodesScenario {
       succeed(cluster("add", address(4), address(5), "--racks=a,b"));
       succeed(cluster("replace", "n3", address(3)));
       start(4, 5, 6);
+      failures.allowRemovalOf(1, 2);
       succeed(cluster("remove", "n1", "n2"));
       await(
           () ->
-              nodes.get(1).backend().replicas().join().isEmpty()
-                  && !nodes.get(1).backend().isReady());
+              failures.hasStoppedAsRemoved(1)
+                  || (nodes.get(1).backend().replicas().join().isEmpty()
+                      && !nodes.get(1).backend().isReady()));
       enqueue(session, "new");
       assertThat(waiting.get()).hasSize(1);
       nodes.remove(1).stop();
@@ -109,6 +111,7 @@ class ChangingClusterTest extends SecureNodesScenario {
     succeed(run("enqueue", "bay", "q", "1", "--id=kept", "--cluster=" + site()));
 
     for (int number = 1; number <= count; number++) {
+      failures.allowRemovalOf(number);
       succeed(cluster("replace", "n" + number, address(count + number)));
     }
     succeed(cluster("replace", "n1", address(count + 1)));
@@ -124,6 +127,7 @@ class ChangingClusterTest extends SecureNodesScenario {
   @Test
   void aLocalClusterStartsWithoutTheNodesThatWereReplaced() throws Exception {
     found(1, "--groups=1");
+    failures.allowRemovalOf(1);
     succeed(cluster("replace", "n1", address(2)));
     start(2);
     succeed(cluster("wait"));
@@ -137,6 +141,7 @@ class ChangingClusterTest extends SecureNodesScenario {
   void aLocalClusterStartsWithoutANodeWhoseSuccessorHasItsAddress() throws Exception {
     found(3, "--groups=1");
     await(() -> mapAt(1).groups().stream().allMatch(Placement::founded));
+    failures.allowRemovalOf(3);
     succeed(cluster("replace", "n3", address(3)));
 
     try (LocalCluster local = LocalCluster.lasting(site(), LocalCluster.Shape.DEFAULT, 0)) {

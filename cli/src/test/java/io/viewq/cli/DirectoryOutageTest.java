@@ -67,6 +67,7 @@ class DirectoryOutageTest extends SecureNodesScenario {
   @Test
   void aNodeThatLostItsDiskIsFoundByNodesThatItNeverKnew() throws Exception {
     found(3, "--groups=1");
+    failures.allowRemovalOf(2, 3);
     succeed(cluster("replace", "n2", address(4)));
     succeed(cluster("replace", "n3", address(5)));
     start(4, 5);

@@ -144,6 +144,7 @@ class DrainedAndAddedNodesTest extends SecureNodesScenario {
     for (int number = 1; number <= 2; number++) {
       Path settings = home(number).resolve(NodeFile.NAME);
       Files.move(settings, scratch.resolve("settings" + number));
+      failures.allowRemovalOf(number);
       succeed(cluster("replace", "n" + number, address(number + 1)));
       start(number + 1);
       succeed(cluster("wait"));

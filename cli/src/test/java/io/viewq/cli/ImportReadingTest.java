@@ -6,6 +6,7 @@ import static org.junit.jupiter.params.provider.Arguments.arguments;
 
 import io.viewq.admin.ExitCode;
 import io.viewq.admin.text.Json;
+import io.viewq.protocol.Framing;
 import io.viewq.protocol.wire.Enqueued;
 import io.viewq.protocol.wire.NewTask;
 import io.viewq.protocol.wire.Reply;
@@ -903,6 +904,7 @@ class ImportReadingTest extends CommandTest {
   private List<NewTask> sent(String text, String... options) throws IOException {
     startNodes(1);
     ScriptedNode node = nodes.getFirst();
+    node.map = node.map.toBuilder().setRevision(Framing.REVISION).build();
     node.reply = Reply.newBuilder().setEnqueued(Enqueued.getDefaultInstance()).build();
     String[] all =
         Stream.concat(Stream.of(options), Stream.of("--scratch=" + scratch)).toArray(String[]::new);

@@ -29,19 +29,17 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
-import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 
 /** A secure cluster whose nodes run in this process, each from its own host's copy of its files. */
 final class InProcessCluster implements AutoCloseable {
-  private final List<Throwable> failures = new CopyOnWriteArrayList<>();
+  final NodeFailures failures = new NodeFailures();
   private final Map<Integer, Node> nodes = new TreeMap<>();
   private final Set<Owner> owners = new HashSet<>();
   private final String subnet =
@@ -93,7 +91,11 @@ final class InProcessCluster implements AutoCloseable {
       Sizing small = new Sizing(1, 1, 1, new MemoryPlan(32 << 20));
       nodes.put(
           number,
-          Node.start(config, new NodePlaces(home, home, data(number)), small, failures::add));
+          Node.start(
+              config,
+              new NodePlaces(home, home, data(number)),
+              small,
+              failures.listenerFor(number)));
     }
   }
 
@@ -114,10 +116,10 @@ final class InProcessCluster implements AutoCloseable {
   }
 
   void awaitEnd(Class<? extends Throwable> reason, int... numbers) throws Exception {
-    await(() -> failures.size() == numbers.length);
-    assertThat(failures).hasOnlyElementsOfType(reason);
+    await(() -> failures.unexpected.size() == numbers.length);
+    assertThat(failures.unexpected).hasOnlyElementsOfType(reason);
     crash(numbers);
-    failures.clear();
+    failures.unexpected.clear();
   }
 
   void awaitReady() throws Exception {
@@ -218,7 +220,7 @@ final class InProcessCluster implements AutoCloseable {
     for (Owner owner : owners) {
       MappedWitness.delete(owner);
     }
-    assertThat(failures).isEmpty();
+    assertThat(failures.unexpected).isEmpty();
   }
 
   private JsonNode send(HttpRequest.Builder request) throws Exception {

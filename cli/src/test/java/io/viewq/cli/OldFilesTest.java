@@ -205,6 +205,7 @@ class OldFilesTest extends InProcessClusterScenario {
     serve(2, "--groups=2", "--replicas=1");
     int group = cluster.mapAt(1).dataGroupsSeating(new NodeId(2)).getFirst();
     String named = "{\"groups\": [{\"group\": %s}], \"start_empty\": true}".formatted(group);
+    cluster.failures.allowRemovalOf(2);
     succeed(cluster.viewq("cluster replace n2 " + cluster.address(3)));
     cluster.crash(2);
     cluster.install(2, cluster.files());
@@ -234,6 +235,7 @@ class OldFilesTest extends InProcessClusterScenario {
   private Path moveOffTheOnlyNodeAndStop() throws Exception {
     serve(1, "--groups=1");
     Path first = cluster.archive("first");
+    cluster.failures.allowRemovalOf(1);
     succeed(cluster.viewq("cluster replace n1 " + cluster.address(2)));
     cluster.install(2, cluster.files());
     cluster.start(2);

@@ -35,6 +35,7 @@ class RemoveSiteTest extends InProcessClusterScenario {
     String cursor = cluster.get(1, "/v1/events?after=now").get("next").asString();
     succeed(cluster.viewq("cancel wh01-a t1"));
 
+    cluster.failures.allowRemovalOf(2);
     succeed(cluster.viewq("cluster remove-site wh01"));
     cluster.crash(2);
 
@@ -71,6 +72,7 @@ class RemoveSiteTest extends InProcessClusterScenario {
 
   @Test
   void aClusterWithARemovedSiteIsBackedUpAndRestoredWithoutNodesForIt() throws Exception {
+    cluster.failures.allowRemovalOf(2);
     succeed(cluster.viewq("cluster remove-site wh01 --discard --yes"));
     cluster.crash(2);
     List.of("wh01-a", "wh01-a").forEach(cluster::enqueue);

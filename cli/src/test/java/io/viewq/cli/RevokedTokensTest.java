@@ -25,6 +25,7 @@ import java.time.Instant;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -253,7 +254,7 @@ class RevokedTokensTest {
     takeSigningKeyOf(initOtherCluster());
     token("stolen");
 
-    succeed(cluster.viewq("revoke --name=stolen"));
+    succeed(revokeBesideMany("stolen"));
   }
 
   @Test
@@ -262,7 +263,7 @@ class RevokedTokensTest {
     Path ofOldKey = token("old");
     Path oldKey = cluster.archive("old").resolve("n1/token.pub");
     fillTheListWith(grant -> grant);
-    assertThat(cluster.viewq("revoke --name=old").err()).contains("replace the signing key");
+    assertThat(revokeBesideMany("old").err()).contains("replace the signing key");
     takeSigningKeyOf(initOtherCluster());
 
     revokeOneMoreInPlaceOfTheOthers();
@@ -292,7 +293,7 @@ class RevokedTokensTest {
             .limit(100_000)
             .toList();
     IssuedTokens.add(cluster.files(), grants, TokenIssuer.of(cluster.files()).keyFingerprint());
-    cluster.viewq("revoke --name=many");
+    revokeBesideMany("many");
     await(
         () ->
             Stream.of(keeper, other)
@@ -302,7 +303,7 @@ class RevokedTokensTest {
   private void revokeOneMoreInPlaceOfTheOthers() throws Exception {
     Path stolen = token("stolen");
 
-    succeed(cluster.viewq("revoke --name=stolen"));
+    succeed(revokeBesideMany("stolen"));
 
     assertThat(status(stolen, other, zoneOn(other) + "/queues")).isEqualTo(401);
     cluster.crash(keeper, other);
@@ -353,8 +354,25 @@ class RevokedTokensTest {
 
   private Outcome revoke(LongStream ids) {
     Stream<String> command = Stream.of("revoke", "--force", "--cluster=" + cluster.files());
-    return run(
-        Stream.concat(command, ids.mapToObj(HexFormat.of()::toHexDigits)).toArray(String[]::new));
+    String[] words =
+        Stream.concat(command, ids.mapToObj(HexFormat.of()::toHexDigits)).toArray(String[]::new);
+    return untilDecided(() -> run(words));
+  }
+
+  private Outcome revokeBesideMany(String name) {
+    return untilDecided(() -> cluster.viewq("revoke --name=" + name));
+  }
+
+  /**
+   * With so long a list, a busy machine can outlast the command, which then asks to be run again.
+   */
+  private static Outcome untilDecided(Supplier<Outcome> revocation) {
+    Outcome outcome;
+    do {
+      outcome = revocation.get();
+    } while (Stream.of("it is safe to run this again", "Revoke it again to confirm")
+        .anyMatch(outcome.err()::contains));
+    return outcome;
   }
 
   private Path token(String name) {

@@ -31,7 +31,6 @@ import java.security.SecureRandom;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -40,7 +39,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Secure nodes in one process, which an operator changes from the command line. */
 abstract class SecureNodesScenario {
-  final List<Throwable> failures = new CopyOnWriteArrayList<>();
+  final NodeFailures failures = new NodeFailures();
   final Map<Integer, Node> nodes = new TreeMap<>();
   final String subnet =
       "127.%d.%d.".formatted(1 + new SecureRandom().nextInt(250), new SecureRandom().nextInt(250));
@@ -53,7 +52,7 @@ abstract class SecureNodesScenario {
     for (NodeId node : ClusterDirectory.nodesIn(site())) {
       MappedWitness.delete(new Owner(NodeFile.read(home(node.number())).cluster().name(), node));
     }
-    assertThat(failures).isEmpty();
+    assertThat(failures.unexpected).isEmpty();
   }
 
   void awaitSaved(String token, int node) throws Exception {
@@ -118,7 +117,10 @@ abstract class SecureNodesScenario {
       nodes.put(
           number,
           Node.start(
-              config, new NodePlaces(home, home, home.resolve("data")), small, failures::add));
+              config,
+              new NodePlaces(home, home, home.resolve("data")),
+              small,
+              failures.listenerFor(number)));
     }
   }
 

@@ -171,6 +171,7 @@ class SitesTest extends InProcessClusterScenario {
     succeed(cluster.viewq("cluster add --site=wh02 " + newcomer));
     cluster.install(3, cluster.files());
     cluster.start(3);
+    cluster.failures.allowRemovalOf(2);
     succeed(cluster.viewq("cluster remove n2"));
     cluster.crash(2);
 
