@@ -75,17 +75,22 @@ public final class StandbyWork {
                 .ifPresent(site -> idleSites.put(kept.group(), site)));
     Map<Integer, List<String>> spooled = new TreeMap<>();
     Set<String> keptSites = new HashSet<>();
+    // This holds up the ordering thread, so it must not go through all groups for every site.
+    List<Integer> held =
+        map.dataGroups()
+            .filter(group -> map.group(group).assignment().names(node.self()))
+            .boxed()
+            .toList();
     for (Site site : Standbys.fedSitesOf(map)) {
       Standby standby = requireNonNull(site.standby());
-      List<Integer> groups = Standbys.groupsOf(map, site.name());
-      groups.stream()
-          .filter(group -> map.group(group).assignment().names(node.self()))
+      held.stream()
+          .filter(group -> Standbys.covers(map, site.name(), group))
           .forEach(
               group -> spooled.computeIfAbsent(group, _ -> new ArrayList<>()).add(site.name()));
       if (standby.keepers().contains(node.self())) {
         keptSites.add(site.name());
         List<KeptCopy> own =
-            groups.stream()
+            Standbys.groupsOf(map, site.name()).stream()
                 .filter(group -> site.name().equals(payerOf(map, group)))
                 .map(copies::get)
                 .filter(Objects::nonNull)
