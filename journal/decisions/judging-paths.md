@@ -104,6 +104,26 @@ By the code, their claims were still parked at the slow node, whose feed stops o
 **What stops 250 ms.** A link that carries half of its load lags by the least limit of 60 ms only after 120 ms, and the flush then takes 40 more. What is left must serve the calls that queued. A lower limit would come sooner, but [bursts of lag](starved-nodes.md#a-node-says-that-it-is-starved) already caused most takeovers on real machines.
 For the slow disk, the former sequencer could pass its parked claims on, as a replica that is moving away does. That was not built, since the cause is unconfirmed.
 
+## Seconds behind a slow disk
+
+Two later trials of `slow-disk` on the quiet machine gave 86 ms, with no change of sequencer, and 3,170 ms, with two. In the second, an operation that was due after 5 s still waited 2,128 ms.
+If that one was due at 5 s, it ended at 7.1 s, just after the limit on the disk was lifted. That suggests one stall, from about 4 s on. The run was not traced, and a traced one on a busy machine never got as far as the fault.
+
+The simulator shows two ways to such a stall, with syncs of 900 ms and a window of 4 KiB in place of 1 MiB (`SlowDiskUnderLoadScenariosTest`). Each ends only when the disk catches up, or the role moves.
+
+| what waits | with half a window of writes | with two windows |
+|---|---|---|
+| Writes, since a sequencer orders only a window beyond its own disk, and hands over after 5 s | 42 ms for all | 1,852 and 3,417 ms for all; 165 after the handover |
+| A claim parked at the slow node, since a follower is sent only a window beyond its disk | 23 ms | 2,575 ms |
+
+A disk that stands still for a second counts as stuck, and its groups fail over. But the store's writes count as progress, so a sync that waits behind them may take any time. Whether one did could explain why trials differ so much, which is a guess.
+The judge of paths has no part in either way, and 0.4.0 has the same windows, the same 5 s and the same rule for progress.
+
+| option | verdict |
+|---|---|
+| Hand over as soon as the sequencer's disk is late and half of its window is unsynced | The first row's 1,852 ms became 288. Not kept: it leaves the second row, and one hiccup in a bulk load would move a group, which was not measured on real disks |
+| Have clients doubt a node whose feed is held up by its disk | Not built. The second row needs this, or the passing on of parked claims |
+
 ## What only a trial can tell
 
 Three cases stay worse than with the speed trials: a narrow link that carries only large writes, a network that is narrow for all, and a narrow link that looks well while it is idle.

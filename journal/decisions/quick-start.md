@@ -147,3 +147,4 @@ A JDK whose ZGC can load profiles from the cache would remove most of this.
 Servers of four cores, of which about 2.4 were the node's, took **80 s** after a power cut with 28 million tasks, in one run. They were 70 to 90% busy at 30,000 operations a second before it, and 90 to 98% after.
 The busiest group's sequencer had replayed about 23 s after the cut. Followers replay last, and took up to 80 s. But the calls that were due in the first seconds waited 37 to 69 s at all five load machines, so replay was not their limit.
 A node's handshake threads had about a fifth of a core, and the arrears shrank only by what little CPU was left. Meanwhile busy groups handed over 83 times for lagging in applying, which cannot help where all nodes lag. What those handovers cost was not measured.
+In the simulator, three replicas that apply nothing while they lead pass the role back and forth 15 times in each half minute. An heir must have kept up for 10 s, but a new sequencer begins with no record of the others, and so hands back to the one that has just lagged.

@@ -7,6 +7,7 @@ import io.viewq.group.detector.LinkMeter.Reading;
 import java.util.List;
 import java.util.function.IntFunction;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Each test gives four peers' readings, by tick. */
@@ -44,8 +45,28 @@ final class PathJudgeTest {
     assertThat(slowAfter(1_000, List.of(busy, quiet, quiet, quiet))).isEmpty();
   }
 
+  /**
+   * This outcome is wrong. Quiet links take seconds to show a loss that a busy one shows at once.
+   */
   @Test
-  void norDoRepairsThatDelayNothing() {
+  @Tag("known-issue")
+  void lossThatBeginsEverywhereAtOnceBlamesTheBusyLink() {
+    IntFunction<Reading> busy = losingFourPercentAfterTick300(50);
+    IntFunction<Reading> quiet = losingFourPercentAfterTick300(2);
+
+    assertThat(slowAfter(400, List.of(busy, quiet, quiet, quiet))).containsExactly(0);
+  }
+
+  private static IntFunction<Reading> losingFourPercentAfterTick300(int packetsPerTick) {
+    return tick -> {
+      int lossyTicks = Math.max(0, tick - 300);
+      return new Reading(
+          lossyTicks % 4, packetsPerTick * tick, packetsPerTick * lossyTicks * 4 / 100, Bulk.NONE);
+    };
+  }
+
+  @Test
+  void repairsThatDelayNothingBlameNobody() {
     IntFunction<Reading> reordered = tick -> new Reading(0, 50 * tick, 5 * tick, Bulk.NONE);
     assertThat(slowAfter(100, List.of(reordered, SOUND, SOUND, SOUND))).isEmpty();
   }

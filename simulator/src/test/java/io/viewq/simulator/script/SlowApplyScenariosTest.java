@@ -5,6 +5,8 @@ import static io.viewq.simulator.script.Scenario.B;
 import static io.viewq.simulator.script.Scenario.C;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.viewq.group.NodeId;
+import io.viewq.group.View;
 import io.viewq.protocol.testing.KnownIssue;
 import io.viewq.protocol.wire.Cancel;
 import io.viewq.protocol.wire.Enqueue;
@@ -207,6 +209,27 @@ final class SlowApplyScenariosTest extends DeviceStory {
     }
 
     assertThat(causes()).isEmpty();
+    story.finish();
+  }
+
+  /** As on saturated machines, where leading is what puts a node behind. */
+  @Test
+  @KnownIssue("a replica that keeps up as a follower is taken for a better sequencer")
+  void replicasThatLagOnlyWhileTheyLeadPassTheRoleRoundForEver() {
+    int writes = 0;
+    for (int half = 0; half < 2; half++) {
+      int before = story.views().size();
+      for (int i = 0; i < 150; i++) {
+        NodeId leader = story.sequencer().orElseThrow();
+        Stream.of(A, B, C).forEach(it -> story.node(it).setApplyBlocked(it.equals(leader)));
+        enqueue(leader.equals(C) ? B : C, "t" + ++writes);
+        story.runFor(Duration.ofMillis(200));
+      }
+      assertThat(story.views().stream().skip(before).map(View::reason))
+          .filteredOn(reason -> reason.endsWith("lags in applying"))
+          .hasSizeGreaterThanOrEqualTo(10);
+    }
+    Stream.of(A, B, C).forEach(it -> story.node(it).setApplyBlocked(false));
     story.finish();
   }
 
