@@ -17,6 +17,7 @@ import io.viewq.protocol.wire.ClaimedTask;
 import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.protocol.wire.FailureCause;
 import io.viewq.protocol.wire.OpenSession;
+import io.viewq.protocol.wire.ReadEvents;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
 import io.viewq.protocol.wire.TaskState;
@@ -70,8 +71,9 @@ final class EraScenariosTest extends SplitStory {
     assertThat(resolved.hasResolved() && !resolved.getResolved().hasOriginal()).isTrue();
     succeed(manager, B, Verbs.enqueue(Queues.PICK, Verbs.task("urgent").setPriority(-9)));
     assertThat(story.send(claim, B).await().getClaims().getTasks(0).getId()).isEqualTo("urgent");
-
     story.dismissCheckers();
+    String cursor = eventsAfter("now").getEvents().getNext();
+
     story.wipe(B, C);
     story.mend();
     story.start(A, B, C);
@@ -81,6 +83,14 @@ final class EraScenariosTest extends SplitStory {
 
     assertThat(story.send(claim, B).await().getClaims().getTasks(0).getId()).isEqualTo("first");
     assertThat(story.stateOf("aborted", B)).isEqualTo(TaskState.READY);
+    Reply rest = eventsAfter(cursor);
+    assertThat(rest.hasEvents()).as("no word of a gap in %s", rest).isTrue();
+    assertThat(rest.getEvents().getEventsList()).noneMatch(it -> it.getTask().equals("aborted"));
+  }
+
+  private Reply eventsAfter(String cursor) {
+    ReadEvents.Builder read = ReadEvents.newBuilder().setAfter(cursor).setLimit(100);
+    return story.await(story.call(B, Request.newBuilder().setZone(zone).setReadEvents(read)));
   }
 
   @Test
