@@ -214,6 +214,7 @@ Start with [the flush](decisions/flush-and-primary-partition.md), [operation IDs
 - [The histories that a standby must survive](measurements/standby-histories.md)
 - [The new engine beside 0.4.0](measurements/the-new-engine.md)
 - [The release checks of 0.5.0](measurements/release-checks-of-0.5.md)
+- [The seeds that were run for 0.5.0](measurements/seeds-for-0.5.md)
 - [Throughput, cost and disk, as measured before 0.2.0](measurements/measured-performance.md)
 - [What a saturated cluster waits for](measurements/what-saturation-waits-for.md)
 - [What the fixes of 0.4.0 cost](measurements/cost-of-the-fixes.md)
