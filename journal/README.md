@@ -197,6 +197,7 @@ Start with [the flush](decisions/flush-and-primary-partition.md), [operation IDs
 
 - [A deep backlog, measured](measurements/deep-backlog.md)
 - [A standby behind a poor uplink](measurements/measured-standby.md)
+- [An independent check of 0.5.0's promises](measurements/independent-check-of-0.5.md)
 - [Every verb and bulk loads beside 0.4.0](measurements/every-verb-beside-0.4.md)
 - [Failovers, stampedes and overload, as measured before 0.2.0](measurements/measured-failover.md)
 - [Five hundred machines, with time to spare](measurements/a-thousand-machines.md)
