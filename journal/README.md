@@ -210,6 +210,7 @@ Start with [the flush](decisions/flush-and-primary-partition.md), [operation IDs
 - [The bench's scenarios and their targets](measurements/scenario-targets.md)
 - [The checks that changed for 0.5.0](measurements/checks-changed-for-0.5.md)
 - [The figures of release 0.3.0](measurements/release-figures.md)
+- [The figures of release 0.5.0](measurements/figures-of-0.5.md)
 - [The figures of releases 0.1.0 and 0.2.0](measurements/earlier-releases-figures.md)
 - [The first version](measurements/first-version.md)
 - [The histories that a standby must survive](measurements/standby-histories.md)
