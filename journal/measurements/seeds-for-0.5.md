@@ -32,7 +32,7 @@ Each replays on its own commit.
 |---|---|---|
 | 5000701990 | A switch was cut while a group had two seats on each side. The map still showed a majority at home, so the promotion left that group out, and it did not serve | The product's fault, and an outage. Whether `viewq recover` ends it was not tried |
 | 3061000295 | A recovered group got older disks back, called itself ready, and refused every request | The product's fault, and an outage. It is among the known issues |
-| 3062000464 | The directory was lost twice. A group had moved its majority to nodes that it forgot, of which one was then discarded. A task that they had acknowledged was neither served nor in the tasks set aside | **Not traced. It may be a loss** |
+| 3062000464 | The directory was lost twice. A group had moved its majority to nodes that it forgot, of which one was then discarded. A task that they had acknowledged was neither served nor in the tasks set aside | The product's fault, mended since. `discard` saved tasks only for groups that the directory had in a later era, and this one it had in an earlier. The data stayed on the discarded disks, but no file for `import` had the tasks. The seed passes now, and `ForgottenScenariosTest` has the history |
 | 3062000165 | A parent was recovered while its child's majority was cut off. The child was made again from it, and the old child was set aside whole | Probably as designed, since the operator had recovered the parent. The checker excuses only the child's own recovery |
 | 5000600238 | The site was cut off while the directory had two of four seats there, so no era was granted | A rightful wait, which the simulated operator does not end |
 | 3561000334, 3562000230, 3562000304 | A zone was at another site during the backup, came back, and was lost with the site | The checker's fault, by the traces: it takes the zone to be in the backup |

@@ -99,6 +99,13 @@ public final class Adoption {
         && present.group(group).era() > older.group(group).era();
   }
 
+  /** Whether either map has a recovery of the group that the other lacks. */
+  public boolean isInAnotherEra(int group) {
+    return present.hasGroup(group)
+        && older.hasGroup(group)
+        && present.group(group).era() != older.group(group).era();
+  }
+
   /** Returns the groups of both maps for which that node of the older one could yet bring data. */
   public List<Integer> groupsThatMayNeed(NodeId node) {
     boolean mayReturn = adopted().lists(node, older);

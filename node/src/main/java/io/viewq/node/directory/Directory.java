@@ -231,8 +231,8 @@ public final class Directory implements MapSource {
   /**
    * Takes an operator's word that what the directory has forgotten is not to be adopted.
    *
-   * @param saveTasks is first given a fenced node's groups that the directory lacks or has
-   *     recovered
+   * @param saveTasks is first given a fenced node's groups that the directory lacks, or has in
+   *     another era
    * @return whether the node is fenced, and so must now end. See {@link MapCache#discard}
    */
   public CompletableFuture<Boolean> discard(
@@ -340,8 +340,7 @@ public final class Directory implements MapSource {
     List<Integer> unknown = adoption.unknown().groups().boxed().toList();
     return map()
         .dataGroups()
-        .filter(
-            group -> isFenced() && (unknown.contains(group) || adoption.isRecoveredSince(group)))
+        .filter(group -> isFenced() && (unknown.contains(group) || adoption.isInAnotherEra(group)))
         .boxed()
         .toList();
   }

@@ -96,6 +96,30 @@ final class ForgottenScenariosTest {
   }
 
   @Test
+  void aDiscardAlsoSavesTheTasksOfARecoveryThatTheDirectoryHasForgotten() {
+    begin(3);
+    addWest();
+    settle(operator.add("north", 3));
+    story.forget(old, Set.of());
+    story.recoverGroups();
+    addWest();
+    settle(operator.add("north", 3));
+    Written ofTheRecovery = awaitTaskIn("dock");
+    story.forget(old, Set.of());
+    var _ = story.owners.suspend();
+    machines.reunite();
+    machines.cutOff(machines.installed().stream().skip(9).toList());
+    machines.runFor(5_000);
+    story.reunite();
+    assertThat(operator.map().group(0).era()).as("the first history goes on").isZero();
+
+    operator.discard(List.copyOf(operator.forgotten().keySet()));
+
+    assertThat(story.owners.isSetAside(ofTheRecovery)).isTrue();
+    story.finish();
+  }
+
+  @Test
   void aSecondRecoveryFromOneMapLeavesNoZoneTwoOwners() {
     begin(3);
     story.forget(old, Set.of());
