@@ -53,7 +53,7 @@ On [500 machines](../measurements/a-thousand-machines.md#a-new-map-delays-device
 That is an inference: one machine's disk is too quick to show it, and its other work too noisy.
 
 A version that only moves roles now leaves the seed alone, which is there to say where groups are. Each node saves it at a moment of its own (`SaveDelay`): within a second if one of its groups has changed, and else within ten, with all the versions of that time in one write.
-A node still acts only on a saved map, so the delay is no different from a slow disk. For that run's 30 versions in 10 s, a node that they did not concern would make about 6 syncs and not 120. The gain in waits has not been measured.
+A node still acts only on a saved map, so the delay is no different from a slow disk. For that run's 30 versions in 10 s, a node that they did not concern would make about 6 syncs and not 120. The gain in waits has not been measured, and on [the chain](the-chain.md#what-a-burst-of-maps-costs) a burst still cost CPU and time.
 
 Nodes that started together still give roles away in step. That stays, since their changes then share versions. Moves of replicas, revocations and the rest are saved at once, as before.
 

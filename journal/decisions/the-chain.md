@@ -156,3 +156,59 @@ The report has each site's longest wait in each window, and the machines' round 
 **The question.** Do a lost server, a cut uplink and a destroyed site stay local, when every site has a standby at another? The chain is the same: 42 sites, 150,000 devices and 180,000 operations a second.
 No wait may pass 500 ms, and no group may be taken over without a fault. The destroyed site must be readable within 120 s, with at most 2 s of its work missing.
 One machine holds four loaded sites at a fiftieth of that rate. This time no server has under three cores, and the load machines have about twice as many as before.
+
+### The method
+
+There were 175 KVM guests with 824 cores, in seven regions and a head office, 20 to 90 ms apart. Sites had 750, 2,750, 5,000 or 8,000 devices, and three servers of three to six cores.
+Each was paired with a site of its size in another region, and the two kept each other's standbys at 100 Mbit/s. The backlog was 100 million tasks of 40 bytes. Head office enqueued 18,000 tasks a second, and read a feed for each site.
+A round trip within a site took 2 to 3 ms in the median. Each run took about 200 core-hours.
+
+The faults came in turn, each at another site of 8,000 devices. The busiest server was cut off for 25 s, then the directory's sequencer, and then a site's uplink for 40 s.
+Last, a site's three servers were cut off and killed for good, 90 ms from their standby. It was promoted 10 s later. That site also had a replica of the directory.
+
+**Less is checked at the lost site.** Its fleet ran, but has no report, since a bench allows no loss. `acceptance/lost_site.py` marked tasks there instead. Its groups' views are not judged, and head office stopped before the loss.
+
+### Three runs
+
+| | `06ff6a37` | `67139f5e` | `79a87aab` |
+|---|---|---|---|
+| Right answers, and wrong ones | 81 million; 0 | 81 million; 0 | 59 million; 0 |
+| Events that head office read once each | 54 million | 54 million | 46 million |
+| Stolen CPU: median and worst, % | 4; 70 | 10; 78 | 4; 88 |
+| Claim p50 and p99, ms | 7.1; 69 | 10.2; 127 | 7.3; 87 |
+| Longest wait at the site of the cut server, and at its return, ms | 282; 133 | **596; 1,182** | **558**; 98 |
+| The same for the directory's sequencer | 213; 124 | **601**; 258 | **612**; 412 |
+| The same for the uplink | **598; 669** | 260; **871** | 93; 168 |
+| At the host of the lost site | **561** | **915** | 226 |
+| Anywhere, at any time | **3,405** | **2,040** | **5,030** |
+| Sites that stayed within 500 ms, of 41 | 31 | 26 | 29 |
+| Takeovers without a fault, and the servers that they came from | **4**; 2 | **10**; 5 | **33**; 11 |
+| Standbys' lag: median and p99, ms | 189; 341 | 194; 345 | 190; 347 |
+| `promote` took, s | 24 | 27 | 28 |
+| From the loss until a device had read all zones, s | 72 | 65 | 40 |
+| Acknowledged work that was missing, s | 0.18 | 0.08 | 0.05 |
+
+**The lost site met its targets each time. The waits and the takeovers did not.** The third run's fleets were started late by mistake, so its faults came closer together, and the fleets ended 3 to 44 s after the loss.
+
+In that run, each spell of waits over 500 ms but one came while a host took at least half of one of the site's machines. The 5 s were a load machine's, which was fully busy.
+The exception is the 612 ms, at the first burst of new maps. In the 4,891 seconds in which a site had lost under a quarter of each machine, the longest wait was 293 ms.
+Every server that lost a group without a fault had at some time lost 38 to 88% of its CPU. So the [leeway for stolen CPU](judging-paths.md) does not end such takeovers, and these runs cannot say whether it lessens them.
+
+In the first two runs the uplink's return cost its site 669 and 871 ms, the second time with no stolen CPU. Its servers were then 87 to 97% busy. Both standbys and head office catch up at that moment, and a burst of maps came too. That was not traced.
+Head office's feeds of unharmed sites fell up to 15 s behind. That was not traced either.
+
+### What a burst of maps costs
+
+After three minutes of load, the sites begin to [spread their roles](placing-by-load.md). All nodes do so in step, which makes about twenty versions of the map in 4 s, every 30 s, for some minutes. The waits over 500 ms gathered at those moments.
+
+| build | a server's further cores in a burst | the longest wait of the 5 s before it, and in it, ms |
+|---|---|---|
+| `06ff6a37`, which already saves such versions apart | 0.30 to 0.64 | 32 to 55; 75 to 145 |
+| `67139f5e`: one table of zones for each version | 0.30 to 0.63 | 52 to 115; 128 to 248 |
+| `79a87aab`: no walk through every site's groups | 0.23 to 0.45 | 49 to 58; 90 to 113 |
+
+The figures are medians over four bursts, and range over the four sizes of site. The last build's first burst, which runs cold code, is not among its four: it had waits of 148 to 269 ms.
+
+- **The first guess was wrong.** A client with an old version made its node build the whole table of zones, which took 50 µs. It takes 8 now, and the chain showed no gain. That the smallest sites paid half as much as the largest, with a tenth of the clients, should have told.
+- **The second was partly right.** For each version that it saved, a node's ordering thread went through all 337 groups for each of the 42 standbys. That took 44 ms, and takes 2.3 now.
+- **A burst still doubles the longest wait.** Each version costs a node about 9 ms to decode, 4 to compare, 5 to encode and 3 to turn into the clients' map, and several times that while the code is cold. Sending only what has changed would remove most of that. It was not tried.

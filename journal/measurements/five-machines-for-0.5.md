@@ -36,3 +36,30 @@ This run found that a node's [background warm-up](../decisions/quick-start.md#ma
 
 At `10ffe1e9`, six cuts cost 495, 550, 487, 225, 482 and 180 ms, and a power cut 17.6 s. The four long ones came while a host took 38 to 63% of a surviving server or of a load machine. The 5 s before each of those had waits of 110 to 410 ms without any fault.
 Two groups were taken over away from a fault.
+
+## Eight cores, on starved hosts
+
+The run of the release, at `797bfcbb`, met the worst hosts of all. Throughout, they took 35 to 69% of one server, up to 69% of two more, and about 60% of the busiest zone's load machine.
+With no fault, the longest wait of 5 s was 0.6 to 12.6 s. Fifteen cuts cost 1.5 to 14 s, a power cut 34 s, and 59 groups were taken over away from a fault. All answers were right.
+So it measures the hosts, and shows only that a cluster with three starved servers of five stays correct. The starved ones also lost their groups again and again, in spite of their [leeway](../decisions/judging-paths.md).
+
+## Eight cores, on other hosts
+
+That run was repeated once on fresh machines, at `79a87aab`. The hosts still took up to 54% of single servers, and 30 to 58% of the busiest zone's load machine throughout. A round trip took 6 ms. All answers were right, and no group was taken over without a fault.
+
+| | ms |
+|---|---|
+| Claim p50, by minute and load machine | 11 to 57 |
+| Claim p99, likewise | 80 to 378 |
+| The longest wait in the 5 s before each of ten cuts | 288, 492, 522, 167, 347, 178, 176, 520, 229, 313 |
+| In the 5 s from each | 1,039, 735, 308, 341, 359, 429, 1,043, 599, 528, 323 |
+| In the 30 s from each, with the return | 1,039, 943, 324, 413, 359, 433, 1,043, 775, 528, 375 |
+| A power cut | 31,000 |
+
+The busiest group was not at the cut machine in the third and fourth trials.
+
+## The answer
+
+**All three targets are missed.** Four such cores do not suffice. With eight, a silent machine cost 0.5 s in the median in two runs, and a power cut 18 to 34 s in three.
+The hosts alone made waits of 170 to 520 ms, which is above the target of 120, so these runs cannot show the product's own cost. They are worse than the earlier run's 182 ms, which met calmer hosts. No older build ran beside them, so a loss is not ruled out.
+The two calmest cuts, in the first run, cost 180 and 225 ms. After a power cut the nodes of the first two runs listened 7 s after their start. Then they used nearly all their cores for handshakes, compiling and the arrears.
