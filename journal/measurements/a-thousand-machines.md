@@ -85,3 +85,8 @@ Handovers alone cost little, and the machines did not stand still, so the delay 
 - Code that has never run makes the JVM discard compiled code.
 
 On one machine, with a map of 840 nodes, a version took roughly 100 ms of the directory's thread, 15 ms of the clients' threads and 4 ms of the ordering thread. A fifth of the first was scans for nodes, which are now binary searches.
+[The chain](../decisions/the-chain.md#what-a-burst-of-maps-costs) later timed what a version costs a node, and mended a part.
+
+## Why 1,000 were not asked for again
+
+A cluster could have 2,048 cores at most. Servers need two each, which leaves the load machines fewer than the 320 that were too few here. So such a run could not have had time to spare.

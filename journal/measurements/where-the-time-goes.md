@@ -111,6 +111,11 @@ What stands in the way now:
 - **At the peak, nothing is warm.** A group's turn has one or two messages, and a connection one request. Each cheaper way to order [adds a millisecond to save 30 to 40 µs](../decisions/beat.md).
 - **On many machines, the slowest host.** [Among 500](a-thousand-machines.md) a claim took 15 ms against a limit of 8, while the middle server idled for 1.7 of its four cores. Ten starved load machines made the tail. The wait that may be viewq's own comes with each new map, and its cause is not known.
 
+## The release, on five machines
+
+At `79a87aab`, with [hosts that took up to half of a machine](five-machines-for-0.5.md#eight-cores-on-other-hosts), 28 million tasks loaded in 131 s. The middle load machine was done in 80 s, so the busiest zones still set the end.
+In the first run on eight cores, a server at the peak gave about 2 cores to the node, 1 to the tunnels and 1 to its host, and had 3 to 4 idle. Of the node's, applying took 0.8, ordering 0.4 and the clients' threads 0.35. Saturation was not measured again.
+
 ## The targets of 0.5.0 that stay missed
 
 Two settings changed after `9769e088`. [Shorter rounds and more syncs](../decisions/beat.md#back-to-18-ms) take 0.7 ms off a write's median at the peak, for more CPU. [Six batches in flight](../decisions/bulk-load.md#six-batches-in-flight) load about a third faster.
