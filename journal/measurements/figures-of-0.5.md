@@ -23,6 +23,37 @@ At `797bfcbb`, in turn with 0.4.0, each under its own driver, with at most 4 s s
 | Its p99.9 | | 11.7; 11.4; 11.8 | 35.7; 20.3; 12.2 | **1.74: slower**, and not traced |
 | The largest node, MiB | | 1,929; 1,721; 1,794 | 1,753; 1,909; 1,868 | 1.04 |
 
+With `--devices 16384`, 0.4.0 did 296,000 a second at 79.8 µs, and 0.5.0 did 503,000 at 44.3. That is 1.70 against a target of 2, from one run each, **in different batches**.
+
+### Beside other queues
+
+`bench/compare --workloads MANY_QUEUES,ONE_QUEUE --rounds 1`, at `797bfcbb`, three times in turn. 0.4.0's nodes ran under the same driver and client, with `--launcher`.
+Warm-up and measurement took 14 and 4 s for viewq, 6 and 4 for Aeron, and 3 and 3 for the others, which is short. No run had an error or a wrong claim, or more than 8.2 s stolen.
+
+| | thousands a second, 64 queues | CPU-µs | one queue | CPU-µs |
+|---|---|---|---|---|
+| 0.4.0 | 355; 362; 369 | 63.6; 62.2; 62.4 | 157; 161; 150 | 63.4; 59.2; 62.9 |
+| 0.5.0 | 529; 527; 552 | 37.2; 37.3; 36.6 | 247; 245; 270 | 37.2; 36.9; 33.4 |
+| Their ratio, and its target | 1.46 of 2.5: **missed** | 0.60 | 1.57 of 3: **missed** | 0.59 |
+| `aeron_lean` | 1,152; 1,146; 1,156 | 5.5; 5.5; 5.4 | 1,017; 1,029; 1,026 | 5.3; 5.2; 5.1 |
+| NATS 2.15.1, not syncing | 130; 135; 142 | 143; 139; 136 | 58; 62; 63 | 220; 214; 213 |
+| RabbitMQ 4.2.5 | 22.4; 29.0; 26.0 | 1,059; 874; 932 | 9.9; 10.8; 10.2 | 1,146; 1,053; 1,108 |
+
+### Every verb
+
+`bench/wide --scale 0.1 --rounds 8 --doors java,http --loads java --tasks 1500000 --launcher BUILD/viewq`, at `797bfcbb`. It ran **once** with each build's nodes, at a tenth of its size. Both had the new client, so its gains do not show.
+
+| | target | 0.4.0 | 0.5.0 | times as fast |
+|---|---|---|---|---|
+| Loading, thousands of tasks a second | 1.5 | 511 | 509 | 1.0: **missed** |
+| A recall of 5,000, ms | 1.5, for 50,000 | 62 | 42 | 1.48 |
+| An update of 5,000, ms | | 91 | 57 | 1.6 |
+| 51,200 events of a zone; of all zones; over HTTP, ms | 1.5 | 314; 190; 394 | 315; 162; 405 | 1.0; 1.2; 1.0: **missed** |
+| The nodes' CPU-ms meanwhile | | 520; 460; 730 | **800; 490; 1,830** | |
+
+Over all 11 shapes, the geometric mean of the verbs' median waits was **1.04 times 0.4.0's**, in Java and over HTTP alike. Shapes ranged from 0.92 to 1.16, and verbs from 0.92 for `cancel` to 1.19 for waking one idle claim.
+That wake-up was slower in [an earlier pair](every-verb-beside-0.4.md) too. One short pair cannot tell the rest from noise, so "nothing is slower" is **not shown**.
+
 ### A follower
 
 `scripts/bench-apply`, as CPU-µs an operation in all, with the apply thread's in brackets. The target is 0.5 of the time and under 900 bytes. **The time is missed, and so are the bytes on the warehouse's shape.**
@@ -95,5 +126,6 @@ At `c2b6c4bb`, with 90 ms, 20 Mbit/s and 1% loss, at 5,000 operations a second. 
 ## Not measured
 
 - The CPU of the warehouse load over HTTP, and 40 million tasks with a cold page cache.
+- A recall of 50,000, `bench/wide`'s imports and command line, and `bench/compare` at a fixed rate.
 - Twenty trials of any fault, a rolling upgrade on a quiet machine, and the other devices' waits in `flush-backlog`.
 - Twenty minutes without a fault, at peak load or at saturation.
