@@ -155,3 +155,14 @@ Three of 1,500 promotion seeds failed. Their causes [have since been fixed](../d
 |---|---|
 | `ModelTest` runs timers once more before its last jump, and `BoardAudit` allows a finished task an alarm that is due at once | Easier, with cause: a step's last alarm keeps the steps behind it from the time of its answer. No timer may be left in the end, as before |
 | An outside check of the API demands 400 for an enqueue with ids and no `Idempotency-Key` | It now fails, since that request is the new enqueue without a session. A copy passes that demands the 400 of a task without an id, and of a claim |
+
+## The last changes before the release
+
+A model that wrote none of these read their differences, but ran none of the tests.
+
+- **Stricter:** `Claiming`, `ReferenceLocks`, `TwoErasChecker`, and the split in `PromotionsTest`.
+- **As strict:** four tests that follow the constants of rounds, syncs and bulk loads; `BoardAudit`; the harnesses that accept a `Removal` only from nodes that the test has removed; and `RevokedTokensTest`, which repeats a revoke only when the command says to.
+- **Narrower, each with cause:** `DirectoryStory.wasGivenUp` follows splits. `PromotionStory` asks only nodes that have the fence, checks neither side of a kept position of 0, and expects no data of removed nodes. `PromotionRun` crashes a recruit at the lost site, where it used to cut its power. `scripts/machines judge` skips groups that are wholly on a lost site.
+- **Not read by another:** the samples' tests mask dates differently when the clock is behind the sample, and the mended copies of W10 and B6 were written anew.
+
+Two promises were weakened to match what the independent check found, and the behaviour is unchanged. A recovery from a cut-off sequencer can keep operations that the lost majority decided otherwise, which touches safe retries and the feed. A promotion can prolong the retry window.
