@@ -125,7 +125,8 @@ At `c2b6c4bb`, with 90 ms, 20 Mbit/s and 1% loss, at 5,000 operations a second. 
 
 ## Not measured
 
-- The CPU of the warehouse load over HTTP, and 40 million tasks with a cold page cache.
+- The warehouse load over HTTP on a quiet machine. In one run each, while the host withheld 3 to 5 cores, an operation took 550 CPU-µs on 0.4.0 and 489 at `a7aee51b`. The older build lost more to the host.
+- 40 million tasks with a cold page cache. One run of each build timed out after 260 s, still loading, while the host withheld 11 to 16 cores.
 - A recall of 50,000, `bench/wide`'s imports and command line, and `bench/compare` at a fixed rate.
 - Twenty trials of any fault, a rolling upgrade on a quiet machine, and the other devices' waits in `flush-backlog`.
 - Twenty minutes without a fault, at peak load or at saturation.

@@ -18,6 +18,7 @@ Three quarters of a seed of every verb is the audit after each message, which ca
 | | 0f16b45e | 11000000 | 329 | 0 |
 | | 188f1b5d | 12000000 | 5,453 | 0 |
 | | **797bfcbb** | 13000000 | **6,511** | **0** |
+| | **797bfcbb** | 14000000 | **19,346** | **0** |
 | usual | 188f1b5d | 61000000 into each range | 3,764 | 5 |
 | | **797bfcbb** | 62000000 into each range | **5,107** | **6** |
 
