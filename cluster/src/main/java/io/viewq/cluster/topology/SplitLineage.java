@@ -1,8 +1,11 @@
 package io.viewq.cluster.topology;
 
+import io.viewq.state.zones.ZoneSet;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.stream.Stream;
 
 /**
@@ -19,6 +22,31 @@ public record SplitLineage(Topology map, List<Integer> line) {
       }
     }
     return new SplitLineage(map, line);
+  }
+
+  /**
+   * Says whose state has this group's tasks: its own, or else that of the nearest ancestor that had
+   * yet to give them away. If neither is among the states, the tasks are missing.
+   *
+   * <p>The map cannot tell, since a copy, a backup or an old disk may be from before any split.
+   *
+   * @param splitsByGroup for each group of which there is a state, how many splits that state's own
+   *     {@link ZoneSet} lists
+   */
+  public OptionalInt sourceAmong(Map<Integer, Integer> splitsByGroup) {
+    if (splitsByGroup.containsKey(line.getLast())) {
+      return OptionalInt.of(line.getLast());
+    }
+    // An ancestor's state lists the inherited splits in their order, as far as it has come.
+    List<GroupSplit> inherited = inherited();
+    for (int made = inherited.size() - 1; made >= 0; made--) {
+      GroupSplit split = inherited.get(made);
+      Integer listed = splitsByGroup.get(split.parent());
+      if (isChildIn(split) && listed != null && listed <= made) {
+        return OptionalInt.of(split.parent());
+      }
+    }
+    return OptionalInt.empty();
   }
 
   /** Returns the group's own splits by hash, oldest first. */
