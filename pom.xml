@@ -6,7 +6,7 @@
 
   <groupId>io.viewq</groupId>
   <artifactId>viewq</artifactId>
-  <version>0.5.0</version>
+  <version>0.6.0</version>
   <packaging>pom</packaging>
   <description>A replicated task-dispatch service on virtually synchronous process groups.</description>
 

@@ -7,7 +7,7 @@
   <parent>
     <groupId>io.viewq</groupId>
     <artifactId>viewq</artifactId>
-    <version>0.5.0</version>
+    <version>0.6.0</version>
   </parent>
 
   <artifactId>viewq-rows</artifactId>

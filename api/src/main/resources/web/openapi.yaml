@@ -1,7 +1,7 @@
 openapi: 3.1.0
 info:
   title: viewq
-  version: 0.5.0
+  version: 0.6.0
   summary: A replicated task-dispatch service.
   description: |
     Any node answers any request. Open a session, and give each write the header

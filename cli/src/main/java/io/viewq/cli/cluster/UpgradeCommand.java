@@ -98,7 +98,7 @@ final class UpgradeCommand extends DirectoryCommand {
                 .formatted(former, level);
     return level == Program.CURRENT.highestLevel()
         ? outcome
-        : "%s%nThat is the first of two steps, in which the nodes run 0.4.0. After it, restart them on viewq %s, one at a time, and run this again for level %s."
+        : "%s%nThat is the first of two steps, in which the nodes run an earlier release. After it, restart them on viewq %s, one at a time, and run this again for level %s."
             .formatted(outcome, Program.CURRENT.version(), Program.CURRENT.highestLevel());
   }
 }

@@ -37,7 +37,7 @@ public record LevelForRecovery(Health health) {
         node that still has an earlier release is refused, and learns nothing, until it is upgraded.
 
         """,
-        health.level(), Program.CURRENT.highestLevel());
+        health.level(), EraGrant.LEVEL);
   }
 
   /** The directory must serve. */

@@ -23,7 +23,8 @@ final class Upgrades {
    *
    * @param programs of the nodes that have just answered
    * @param waivesAbsent whether to do without the others. A recovery must, since lost nodes can be
-   *     removed only after it. One that returns with an older release is refused at its hello
+   *     removed only after it. One that returns with an older release is refused at its hello, so
+   *     the level then rises no further than a recovery needs
    * @throws ConfigException unless every node of the map has answered, and has that level
    */
   static Topology raise(Topology map, List<MapChange.NodeProgram> programs, boolean waivesAbsent) {
@@ -32,7 +33,11 @@ final class Upgrades {
             .map(MapChange.NodeProgram::program)
             .max(comparingInt(Program::highestLevel))
             .orElse(null);
-    if (newest == null || newest.highestLevel() <= map.level()) {
+    if (newest == null) {
+      return map;
+    }
+    int level = Math.min(newest.highestLevel(), waivesAbsent ? EraGrant.LEVEL : Integer.MAX_VALUE);
+    if (level <= map.level()) {
       return map;
     }
     Map<NodeId, Program> answers =
@@ -41,7 +46,7 @@ final class Upgrades {
     Map<String, List<NodeId>> obstacles = new TreeMap<>();
     for (Member member : map.nodes()) {
       Program program = answers.get(member.node());
-      if (program == null ? !waivesAbsent : program.highestLevel() < newest.highestLevel()) {
+      if (program == null ? !waivesAbsent : program.highestLevel() < level) {
         String obstacle =
             program == null ? "no answer from" : "viewq " + program.version() + " runs on";
         obstacles.computeIfAbsent(obstacle, _ -> new ArrayList<>()).add(member.node());
@@ -57,7 +62,7 @@ final class Upgrades {
                       .map(it -> it.getKey() + " " + list(it.getValue()))
                       .collect(joining("; "))));
     }
-    return map.withLevel(newest.highestLevel());
+    return map.withLevel(level);
   }
 
   private static String list(List<NodeId> nodes) {

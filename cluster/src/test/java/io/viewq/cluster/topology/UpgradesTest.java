@@ -58,6 +58,19 @@ class UpgradesTest {
     assertThat(shrunk.level()).isEqualTo(2);
   }
 
+  @Test
+  void aRecoveryRaisesTheLevelOnlyAsFarAsItNeeds() {
+    var answers =
+        List.of(
+            new MapChange.NodeProgram(new NodeId(1), new Program("0.5.0", 2, 3)),
+            new MapChange.NodeProgram(new NodeId(2), new Program("0.6.0", 2, 4)));
+    var forced =
+        new Proposal(new MapChange.Upgrade(answers), /* dryRun= */ false, /* force= */ true);
+
+    assertThat(new Editor(cluster).apply(first.withLevel(2), forced).level()).isEqualTo(3);
+    assertThat(new Editor(cluster).apply(first.withLevel(4), forced).level()).isEqualTo(4);
+  }
+
   /** The command line of 0.2.0 refuses a map with a field that it does not know. */
   @Test
   void onlyALaterLevelIsWritten() throws IOException {

@@ -17,10 +17,13 @@ public enum LogVersion {
   /**
    * Level 3, which is release 0.5.0. The manual's page on the state machine lists what it changes.
    */
-  V8(8, 3);
+  V8(8, 3),
+
+  /** Level 4, which is release 0.6.0. That page lists its changes too. */
+  V9(9, 4);
 
   /** The newest. A group sends the one {@linkplain #at at its level}. */
-  public static final LogVersion CURRENT = V8;
+  public static final LogVersion CURRENT = V9;
 
   /** A message's first byte. */
   public final int number;
