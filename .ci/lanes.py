@@ -131,9 +131,20 @@ class Lanes:
         """The earlier build is made apart, since a timed step has no network to fetch jars on."""
         build = Step("upgrade-build", ["scripts/check-upgrade", "build"], ROOT, 2, _FIRST)
         yield build
-        for name in ("roll", "faults"):
+        for name in ("roll", "roll-frozen", "faults"):
             step = self._timed(f"upgrade-{name}", ["scripts/check-upgrade", name], ROOT)
             yield replace(step, after=[build], expected_s=_FIRST)
+        # The script's own step would have Maven replace classes that other lanes are running.
+        state = Module(ROOT / "state")
+        test = "--select-class=io.viewq.state.compatibility.SameAsLastReleaseTest"
+        yield Step(
+            "upgrade-entries",
+            state.junit(self._scratch / "entries", test, "--fail-if-no-tests"),
+            state.directory,
+            expected_s=_FIRST,
+            after=[build],
+            environment={"VIEWQ_LAST_RELEASE": str(ROOT / "target/earlier/last")},
+        )
 
     @cached_property
     def _tests(self) -> dict[Module, list[Test]]:

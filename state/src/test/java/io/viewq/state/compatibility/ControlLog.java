@@ -8,6 +8,8 @@ import io.viewq.group.View;
 import io.viewq.protocol.ZoneChoice;
 import io.viewq.protocol.wire.Bearer;
 import io.viewq.protocol.wire.ClaimedTask;
+import io.viewq.protocol.wire.Request;
+import io.viewq.protocol.wire.Resume;
 import io.viewq.state.LogMessage;
 import io.viewq.state.Ordered;
 import io.viewq.state.access.Revocation;
@@ -26,12 +28,11 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 
-/** Draws all that a group logs by itself at level 2: times, views, timers, revocations and maps. */
+/** Draws all that a group logs by itself: times, views, timers, revocations and maps. */
 final class ControlLog {
   /** The site that may take zones away. */
   static final String SITE = "wh02";
 
-  private static final LogVersion VERSION = LogVersion.V7;
   private static final long TAG = 1;
   private static final long WALL_MILLIS = 1_800_000_000_000L;
   private static final int ERA_SHIFT = 30;
@@ -39,6 +40,7 @@ final class ControlLog {
   private static final List<NodeId> MEMBERS = List.of(new NodeId(1));
 
   private final Dice dice;
+  private final LogVersion version;
   private final List<String> zones;
   private Checkpoint checkpoint = Checkpoint.ORIGIN;
   private long era;
@@ -50,7 +52,8 @@ final class ControlLog {
   private final List<ZoneSplit> splits = new ArrayList<>();
   private int followedChild;
 
-  ControlLog(Dice dice, List<String> zones) {
+  ControlLog(Dice dice, LogVersion version, List<String> zones) {
+    this.version = version;
     this.dice = dice;
     this.zones = zones;
   }
@@ -85,7 +88,9 @@ final class ControlLog {
   }
 
   Checkpoint nextView(View.Cause cause) {
-    if (cause == View.Cause.RECOVERED || cause == View.Cause.RESTORED) {
+    if (cause == View.Cause.RECOVERED
+        || cause == View.Cause.RESTORED
+        || cause == View.Cause.NEW_ERA) {
       era = Math.max(era + 1, WALL_MILLIS / 1_000);
     }
     long outageMillis =
@@ -110,18 +115,28 @@ final class ControlLog {
         List.of(new Checkpoint.DeliveredView(view, checkpoint.position() + 1, 0)));
   }
 
-  /** Release 0.4.0 founds a group at level 1, so this is in that level's version. */
-  byte[] riseToLevel2() {
-    byte[] message = LogMessage.encode(new Ordered.Level(VERSION, TAG, 2));
-    message[0] = 6;
+  /** It is in the version before, since a group sends that until it has risen. */
+  byte[] rise() {
+    byte[] message = LogMessage.encode(new Ordered.Level(version, TAG, version.level));
+    message[0]--;
     return message;
+  }
+
+  /** Ends the quarantine of the present era or, rarely, of another, in some or all zones. */
+  Request.Builder resume() {
+    String prefix = dice.chance(70) ? "" : dice.oneOf(List.of("wh0", SITE, dice.oneOf(zones)));
+    return Request.newBuilder()
+        .setResume(
+            Resume.newBuilder()
+                .setEra(dice.chance(90) ? Math.max(1, era) : 1)
+                .setZonePrefix(prefix));
   }
 
   byte[] timer() {
     long requeuesMillis = dice.chance(70) ? nowMillis() : earlier();
     return LogMessage.encode(
         new Ordered.Timer(
-            VERSION,
+            version,
             TAG,
             /* leasesDueByMillis= */ dice.chance(80) ? nowMillis() : earlier(),
             /* graceEndMillis= */ dice.chance(3) ? nowMillis() + dice.below(300) : 0,
@@ -139,7 +154,7 @@ final class ControlLog {
 
   byte[] leaseNotice(String zone, ClaimedTask held) {
     Hold hold = new Hold(held.getId(), held.getToken());
-    return LogMessage.encode(new Ordered.LeaseNotice(VERSION, TAG, zone, hold));
+    return LogMessage.encode(new Ordered.LeaseNotice(version, TAG, zone, hold));
   }
 
   /** Returns one of the tokens that {@link #revocations} may revoke. */
@@ -148,6 +163,7 @@ final class ControlLog {
     return Bearer.newBuilder()
         .setToken(number)
         .setScope(Revocation.scopeOf(/* key= */ number % 10, /* expirySecond= */ number))
+        .setName(version.isAtLeast(LogVersion.V8) ? BEARERS + number / 2 : 0)
         .build();
   }
 
@@ -160,9 +176,12 @@ final class ControlLog {
                 new Revocation(bearer.getToken(), bearer.getScope()),
                 Revocation.ofKey(1 + dice.below(9)),
                 Revocation.ofExpiredBy(1 + dice.below(5))));
+    if (bearer.getName() != 0 && dice.chance(30)) {
+      revocation = Revocation.ofName(bearer.getName(), WALL_MILLIS / 1_000);
+    }
     return LogMessage.encode(
         new Ordered.Revocations(
-            VERSION, TAG, dice.chance(80) ? era : -1, RevokedTokens.of(Stream.of(revocation))));
+            version, TAG, dice.chance(80) ? era : -1, RevokedTokens.of(Stream.of(revocation))));
   }
 
   /** Repeats the map, or changes what it says of the site. */
@@ -201,7 +220,7 @@ final class ControlLog {
   }
 
   private byte[] mapWith(List<ZoneSplit> wanted) {
-    return LogMessage.encode(new Ordered.Zones(VERSION, TAG, era, share(wanted)));
+    return LogMessage.encode(new Ordered.Zones(version, TAG, era, share(wanted)));
   }
 
   private ZoneSet share(List<ZoneSplit> some) {

@@ -12,6 +12,7 @@ import io.viewq.rows.MemoryStore;
 import io.viewq.rows.RowWriter;
 import io.viewq.rows.Store;
 import io.viewq.rows.Table;
+import io.viewq.state.BackupRestore;
 import io.viewq.state.DispatchConfig;
 import io.viewq.state.LogMessage;
 import io.viewq.state.LogReader;
@@ -41,13 +42,22 @@ final class CurrentMachine implements Machine, StateMachine.Listener, ZoneSource
   /** No key begins with so many of the highest byte. */
   private static final byte[] ABOVE_ALL_KEYS = {-1, -1, -1, -1, -1};
 
+  private final LogVersion version;
+
+  private Settings settings;
   private int group;
   private MemoryStore store;
   private StateMachine state;
   private Effects effects;
 
+  /** Takes the version in which to send. */
+  CurrentMachine(LogVersion version) {
+    this.version = version;
+  }
+
   @Override
   public void open(Settings settings, Tuning tuning, Image image) {
+    this.settings = settings;
     group = image.group();
     store = new MemoryStore();
     store.write(
@@ -87,7 +97,7 @@ final class CurrentMachine implements Machine, StateMachine.Listener, ZoneSource
                 timing.wallOffsetMillis()),
             valid.fingerprint(),
             valid)
-        .encode(LogVersion.V7, state.checkNovelty(valid), new RowWriter());
+        .encode(version, state.checkNovelty(valid), new RowWriter());
   }
 
   @Override
@@ -132,6 +142,14 @@ final class CurrentMachine implements Machine, StateMachine.Listener, ZoneSource
   public Image image() {
     state.writeBack();
     return imageOf(group, store);
+  }
+
+  /** See {@link Release#restore}. */
+  Image restore(Checkpoint seed) {
+    state.writeBack();
+    MemoryStore copy = store.copy();
+    BackupRestore.revive(copy, seed, ZoneSet.ALL, 0, settings.keepFinishedMillis());
+    return imageOf(group, copy);
   }
 
   @Override

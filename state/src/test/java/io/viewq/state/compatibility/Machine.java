@@ -59,7 +59,7 @@ public interface Machine {
   /** Starts on a store that holds just that. */
   void open(Settings settings, Tuning tuning, Image image);
 
-  /** Checks a request, and returns the message that this replica would log for it at level 2. */
+  /** Checks a request, and returns the message that this replica would log for it. */
   byte[] messageFor(byte[] request, boolean isProbe, Timing timing);
 
   Effects deliver(List<byte[]> messages, byte[] checkpointAfter);
@@ -75,7 +75,7 @@ public interface Machine {
   /** Writes back, and returns what a snapshot would carry. */
   Image image();
 
-  /** What only the release does, since it is the one to be matched. */
+  /** What only release 0.4.0 does, which alone knows the earlier versions. */
   interface Release extends Machine {
     /** Delivers requests and timers as if an earlier release had logged them in that version. */
     Effects deliverAs(int version, List<byte[]> messages, byte[] checkpointAfter);

@@ -12,6 +12,7 @@ import io.viewq.state.compatibility.Machine.Effects;
 import io.viewq.state.compatibility.Machine.Image;
 import io.viewq.state.compatibility.Machine.Verdict;
 import io.viewq.state.tasks.Dice;
+import io.viewq.state.tasks.LogVersion;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiFunction;
@@ -37,17 +38,18 @@ final class MachinePair {
 
   private final Dice dice;
   private final Machine.Settings settings;
-  private final Machine.Release released;
-  private final Machine current = new CurrentMachine();
+  private final Machine released;
+  private final CurrentMachine current;
   private final SupersededOpenings openings = new SupersededOpenings();
 
   /** While it is not 0, the release is alone, and takes messages to have this version. */
   private int earlierVersion;
 
-  MachinePair(Dice dice, Machine.Settings settings, Machine.Release released) {
+  MachinePair(Dice dice, Machine.Settings settings, Machine released, LogVersion version) {
     this.dice = dice;
     this.settings = settings;
     this.released = released;
+    current = new CurrentMachine(version);
     Image empty = new Image(/* group= */ 7, Checkpoint.ORIGIN.encode(), Map.of());
     open(released, empty);
     open(current, empty);
@@ -85,7 +87,7 @@ final class MachinePair {
   Entry deliver(List<byte[]> messages, Checkpoint after, IntPredicate followsChild) {
     if (earlierVersion != 0) {
       return entryOf(
-          released.deliverAs(earlierVersion, messages, after.encode()),
+          ((Machine.Release) released).deliverAs(earlierVersion, messages, after.encode()),
           messages,
           openings::corrected);
     }
@@ -130,17 +132,22 @@ final class MachinePair {
    */
   void restart() {
     List<Image> images = List.of(released.image(), current.image());
-    long tasks = released.unfinishedTasks();
-    open(released, images.getLast());
-    expectSame("the number of stored tasks", tasks, released.unfinishedTasks());
+    if (released instanceof Machine.Release counting) {
+      long tasks = counting.unfinishedTasks();
+      open(released, images.getLast());
+      expectSame("the number of stored tasks", tasks, counting.unfinishedTasks());
+    } else {
+      open(released, images.getLast());
+    }
     dice.sometimes(50, () -> open(released, images.getFirst()));
     open(current, dice.oneOf(images));
     expectSameDigests();
   }
 
-  /** Has both go on from a backup that the release has restored. */
+  /** Has both go on from a backup that one of them has restored. */
   void restore(Checkpoint seed) {
-    Image restored = released.restore(seed.encode());
+    Image restored =
+        released instanceof Machine.Release it ? it.restore(seed.encode()) : current.restore(seed);
     open(released, restored);
     open(current, restored);
   }
@@ -180,7 +187,7 @@ final class MachinePair {
   private static void expectSame(Object subject, Object former, Object present) {
     if (!former.equals(present)) {
       throw new AssertionError(
-          "the releases differ in %s%n0.4.0: %.4000s%ntoday: %.4000s"
+          "the releases differ in %s%nrelease: %.4000s%ntoday: %.4000s"
               .formatted(subject, former, present));
     }
   }

@@ -1,5 +1,7 @@
 package io.viewq.state.compatibility;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.viewq.group.View;
 import io.viewq.protocol.Limits;
 import io.viewq.protocol.wire.Event;
@@ -10,10 +12,12 @@ import io.viewq.protocol.wire.Write;
 import io.viewq.state.compatibility.Machine.Verdict;
 import io.viewq.state.tasks.Dice;
 import io.viewq.state.tasks.EntryLimits;
+import io.viewq.state.tasks.LogVersion;
 import io.viewq.state.tasks.VerbTally;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,6 +26,7 @@ import java.util.Set;
 
 /** One seed's log, delivered to a {@link MachinePair}. */
 final class MixedGroupRun {
+  private static final int ENTRIES = 250;
   private static final long LONG_MILLIS = 1_000_000;
   private static final int ANCIENT_WRITES = 100;
   private static final int MOST_CHEAP_WRITES = 60;
@@ -36,6 +41,7 @@ final class MixedGroupRun {
   private record OperationId(String session, long seq) {}
 
   private final Dice dice;
+  private final boolean isAtLevel3;
   private final Set<String> seen;
   private final EntryLimits limits;
   private final ControlLog log;
@@ -50,8 +56,38 @@ final class MixedGroupRun {
   private final Map<OperationId, Request> running = new HashMap<>();
   private final ReadEvents.Builder feed = ReadEvents.newBuilder();
 
+  /**
+   * Runs many seeds, and returns all that they came to see. {@code -Dviewq.modelSeeds=N} runs more,
+   * and {@code -Dviewq.firstSeed=N} others.
+   */
+  static Set<String> runSeeds(int seeds, ReleaseClasses release, LogVersion version)
+      throws ReflectiveOperationException {
+    VerbTally tally = new VerbTally();
+    Set<String> seen = new HashSet<>();
+    long first = Long.getLong("viewq.firstSeed", 0);
+    for (long seed = first; seed < first + Long.getLong("viewq.modelSeeds", seeds); seed++) {
+      try {
+        new MixedGroupRun(seed, release.newMachine(), version, tally, seen).run();
+      } catch (RuntimeException | Error e) {
+        throw new AssertionError("seed " + seed, e);
+      }
+    }
+    tally.assertSuccessOf(VerbTally.OF_ONE_TASK);
+    tally.assertSuccessOf(VerbTally.OF_MANY_TASKS);
+    assertThat(seen)
+        .contains("DEFERRED", "EXPIRED", "BEGUN", "RUNNING", "REQUEUES_USED_UP", "replay")
+        .contains("parent", "child", "surrender", "restore")
+        .contains("event OVERDUE", "event UNBLOCKED", "event DEAD", "event CANCEL_REQUESTED")
+        .contains("OPERATION_MISMATCH", "OPERATION_ABORTED", "OPERATION_EXPIRED", "OUT_OF_ORDER")
+        .contains("SESSION_SUPERSEDED", "GENERATION_MISMATCH", "FORBIDDEN", "UNAUTHENTICATED")
+        .doesNotContain("MALFORMED");
+    return seen;
+  }
+
   /** Takes where to note the verbs that succeed, and all else that the run comes to see. */
-  MixedGroupRun(long seed, Machine.Release released, VerbTally tally, Set<String> seen) {
+  private MixedGroupRun(
+      long seed, Machine released, LogVersion version, VerbTally tally, Set<String> seen) {
+    isAtLevel3 = version.isAtLeast(LogVersion.V8);
     this.dice = new Dice(seed);
     this.seen = seen;
     limits =
@@ -65,25 +101,28 @@ final class MixedGroupRun {
             limits.lanesPerLock(),
             limits.lanesPerEntry(),
             limits.workPerZone());
-    pair = new MachinePair(dice, settings, released);
+    pair = new MachinePair(dice, settings, released, version);
     String longZone = "wh01-" + "z".repeat(Limits.NAME_BYTES - 5);
     List<String> names =
         List.of(dice.chance(20) ? longZone : "wh01-a", ControlLog.SITE + "-a", "wh01-b")
             .subList(0, dice.oneOf(1, 2, 3));
     names.forEach(name -> zones.put(name, new ZoneClients(name, dice, limits, tally)));
-    log = new ControlLog(dice, names);
+    if (isAtLevel3) {
+      zones.values().forEach(ZoneClients::useLevel3);
+    }
+    log = new ControlLog(dice, version, names);
     percentRestarts = dice.oneOf(0, 1, 1, 5);
     percentTimers = dice.oneOf(3, 10, 25);
   }
 
-  void run(int entries) {
+  private void run() {
     pair.deliverView(log.nextView(View.Cause.FOUNDED));
-    if (dice.chance(25)) {
+    if (!isAtLevel3 && dice.chance(25)) {
       inheritHistory();
     } else {
-      deliver(List.of(new Sent(log.riseToLevel2())));
+      deliver(List.of(new Sent(log.rise())));
     }
-    for (int entry = 0; entry < entries; entry++) {
+    for (int entry = 0; entry < ENTRIES; entry++) {
       dice.sometimes(percentRestarts, pair::restart);
       switch (dice.below(400)) {
         case 0, 1 -> pair.deliverView(log.nextView(View.Cause.FAILOVER));
@@ -114,7 +153,7 @@ final class MixedGroupRun {
         deliver(ordinaryEntry());
       }
     }
-    deliver(List.of(new Sent(log.riseToLevel2())));
+    deliver(List.of(new Sent(log.rise())));
     pair.join();
   }
 
@@ -130,10 +169,13 @@ final class MixedGroupRun {
   private void recoverOrRestore() {
     if (!log.involvesSites() && dice.chance(30)) {
       pair.restore(log.nextView(View.Cause.RESTORED));
-      pair.deliverView(log.nextView(View.Cause.FOUNDED));
+      pair.deliverView(log.nextView(isAtLevel3 ? View.Cause.NEW_ERA : View.Cause.FOUNDED));
       seen.add("restore");
     } else {
-      pair.deliverView(log.nextView(View.Cause.RECOVERED));
+      pair.deliverView(log.nextView(isAtLevel3 ? View.Cause.NEW_ERA : View.Cause.RECOVERED));
+    }
+    if (isAtLevel3) {
+      deliver(List.of(new Sent(log.map())));
     }
   }
 
@@ -158,6 +200,8 @@ final class MixedGroupRun {
       return new Sent(log.timer());
     } else if (!toCome.isEmpty() && dice.chance(25)) {
       return toCome.remove();
+    } else if (isAtLevel3 && dice.chance(2)) {
+      return send(log.resume(), /* isProbe= */ false);
     } else if (dice.chance(1)) {
       return new Sent(
           dice.chance(50) ? log.revocations() : log.leaseNotice(zone.zone, zone.recentClaim()));
@@ -210,6 +254,7 @@ final class MixedGroupRun {
 
   private void learn(Sent sent, MachinePair.Answer answer) {
     seen.add(answer.verdict().name());
+    seen.add(answer.reply().getKindCase().name());
     Write write = sent.request().getWrite();
     if (answer.verdict() == Verdict.BEGUN) {
       running.put(new OperationId(write.getSession(), write.getSeq()), sent.request());

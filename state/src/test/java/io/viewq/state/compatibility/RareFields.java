@@ -44,7 +44,7 @@ final class RareFields {
       // That of a task that was never claimed would be invalid.
       case Release.Builder it when dice.chance(30) || it.getExpect().getAttempt() == 0 ->
           it.setReason("why").setExpect(dice.chance(50) ? expectation() : Expected.newBuilder());
-      case Configure.Builder it -> {
+      case Configure.Builder it when !it.hasLock() -> {
         dice.sometimes(30, () -> it.setLeaseMs(1L + dice.below(500)));
         dice.sometimes(20, () -> it.setMaxBackoffMs(dice.below(500)));
         dice.sometimes(10, () -> it.setIfPausedByRestore(true));

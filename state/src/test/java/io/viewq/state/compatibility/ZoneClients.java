@@ -89,6 +89,8 @@ final class ZoneClients {
   private final Queue<MessageLite.Builder> planned = new ArrayDeque<>();
   private final List<Event> events = new ArrayList<>();
 
+  private int percentWithoutSession;
+
   ZoneClients(String zone, Dice dice, EntryLimits limits, VerbTally tally) {
     this.tally = tally;
     this.zone = zone;
@@ -99,6 +101,13 @@ final class ZoneClients {
     for (int i = 0; i < WORKERS; i++) {
       workers.add(new Worker("robot-" + i));
     }
+  }
+
+  /** From now on it also draws what needs level 3. */
+  void useLevel3() {
+    dice.sometimes(75, commands::shareLocks);
+    dice.sometimes(75, commands::changeOrders);
+    percentWithoutSession = dice.oneOf(0, 30);
   }
 
   Request.Builder next() {
@@ -117,6 +126,11 @@ final class ZoneClients {
             ? planned.remove()
             : dice.chance(3) ? commands.bulkOperation() : commands.next();
     rareFields.addTo(command);
+    if (percentWithoutSession > 0
+        && needsNoSession(command)
+        && dice.chance(percentWithoutSession)) {
+      return request().setWrite(MixedCommands.writeOf(command));
+    }
     Write.Builder write = write(worker, command);
     if (write.getSeq() > 1) {
       dice.sometimes(1, () -> write.setSeq(write.getSeq() - 1));
@@ -262,6 +276,13 @@ final class ZoneClients {
     }
     dice.sometimes(50, () -> opening.setKey("key-" + dice.below(20)));
     return request().setOpenSession(opening);
+  }
+
+  private static boolean needsNoSession(MessageLite.Builder command) {
+    return command instanceof Enqueue.Builder enqueue
+        && !enqueue.getReopenCancelled()
+        && !enqueue.hasLabel()
+        && enqueue.getTasksList().stream().allMatch(NewTask::hasId);
   }
 
   private static Write.Builder write(Worker worker, MessageLite.Builder command) {

@@ -34,7 +34,7 @@ import org.junit.jupiter.api.io.TempDir;
  * same refusals to the letter, the same fingerprints, and messages that it reads as the same. This
  * release must read all that either of them logs. {@code -Dviewq.frames=N} tries more frames.
  */
-class SameChecksAsLastReleaseTest {
+class SameChecksAsFrozenReleaseTest {
   private static final int FRAMES = 60_000;
 
   private final Map<Write.CommandCase, Integer> accepted = new EnumMap<>(Write.CommandCase.class);
@@ -44,7 +44,7 @@ class SameChecksAsLastReleaseTest {
   @Test
   void bothReleasesMakeTheSameOfAnyFrame(@TempDir Path classes) throws Exception {
     RandomFrames frames = new RandomFrames(new Dice(Long.getLong("viewq.firstSeed", 0)));
-    try (FrozenRelease release = new FrozenRelease(classes)) {
+    try (ReleaseClasses release = ReleaseClasses.frozen(classes)) {
       ReleasedCheck released = new ReleasedCheck(release);
       for (int i = Integer.getInteger("viewq.frames", FRAMES); i > 0; i--) {
         byte[] frame = frames.next();
@@ -126,7 +126,7 @@ class SameChecksAsLastReleaseTest {
     private final Object kind;
     private final Object terms;
 
-    ReleasedCheck(FrozenRelease release) throws ReflectiveOperationException {
+    ReleasedCheck(ReleaseClasses release) throws ReflectiveOperationException {
       Class<?> valid = release.load("io.viewq.dispatch.validation.ValidRequest");
       message = release.load("io.viewq.dispatch.LogMessage");
       decode =
