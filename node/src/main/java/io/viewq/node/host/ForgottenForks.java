@@ -8,10 +8,12 @@ import io.viewq.cluster.topology.MapChange;
 import io.viewq.cluster.topology.Topology;
 import io.viewq.group.Restore;
 import io.viewq.group.Snapshot;
+import io.viewq.group.Split;
 import io.viewq.group.Status;
 import io.viewq.rows.Store;
 import io.viewq.state.zones.ZonesRow;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -27,7 +29,12 @@ import org.slf4j.LoggerFactory;
  * This node's part in {@link ForgottenSplits}. It reports them, and looks after their children's
  * stores, whose numbers a recovered directory may give to other groups. Such a store never runs as
  * another group. It moves to the number that the directory gives its split, or is set aside if its
- * parent goes on without that. Its methods are for the ordering thread, unless they say otherwise.
+ * parent goes on without that.
+ *
+ * <p>A {@linkplain Split#isBackup split's backup} comes here too, if a replica without data had its
+ * child's store. That replica makes way for it, unless the child lives.
+ *
+ * <p>Its methods are for the ordering thread, unless they say otherwise.
  */
 final class ForgottenForks {
   private static final Logger LOG = LoggerFactory.getLogger(ForgottenForks.class);
@@ -47,11 +54,15 @@ final class ForgottenForks {
   /** By parent, what was last logged about its forgotten split. */
   private final Map<Integer, String> logged = new HashMap<>();
 
+  /** The groups whose empty replicas are making way for backups. */
+  private final Set<Integer> stopping = new HashSet<>();
+
   /** {@code onStored} hears of each store that is to be judged, for the first time or again. */
   ForgottenForks(HostContext node, RunningReplicas running, IntConsumer onStored) {
     this.node = node;
     this.running = running;
     this.onStored = onStored;
+    running.splitter().askOfMisplacedForks(split -> misplaced.containsValue(split.version()));
   }
 
   /** Returns where a fork waits while another group has its number. For any thread. */
@@ -85,9 +96,8 @@ final class ForgottenForks {
    * set aside.
    */
   void sortOut(Set<Integer> stored, Topology map) {
-    if (map.directoryEra() > 0) {
-      stored.removeIf(group -> group > map.directory() && beginsToLeave(group, map));
-    }
+    int firstInDoubt = map.directoryEra() > 0 ? map.directory() + 1 : FIRST_SPARE_NUMBER;
+    stored.removeIf(group -> group >= firstInDoubt && beginsToLeave(group, map));
   }
 
   /** Whether that number is not the one that the map has for its store, or its store is coming. */
@@ -116,6 +126,11 @@ final class ForgottenForks {
     if (own.isPresent() && beginsMove(group, own.get())) {
       return true;
     }
+    HostedGroup rival = own.map(running::group).orElse(null);
+    if (rival != null && isBackup(store) && rival.replica().peek().logEnd().isEmpty()) {
+      makeWay(rival.replica());
+      return false;
+    }
     boolean mayBeWanted =
         own.isPresent()
             ? !hasOtherStore(own.get(), made)
@@ -126,6 +141,31 @@ final class ForgottenForks {
     // One that is in nobody's way stays, since a map that has its split may yet be adopted.
     return (isInTheWay || own.isPresent() || group >= FIRST_SPARE_NUMBER)
         && beginsToSetAside(group);
+  }
+
+  private static boolean isBackup(Store store) {
+    return store.checkpoint().view().filter(Split::isBackup).isPresent();
+  }
+
+  /** Takes a replica without data. One that has a sequencer is about to get newer data from it. */
+  private void makeWay(ReplicaHost empty) {
+    if (empty.peek().status().sequencer() == null && stopping.add(empty.group())) {
+      evictOnceStopped(empty);
+    }
+  }
+
+  private void evictOnceStopped(ReplicaHost empty) {
+    int group = empty.group();
+    if (empty.touch().fence().isEmpty()) {
+      node.threads().ordering().after(Mover.PERIOD_MILLIS, () -> evictOnceStopped(empty));
+      return;
+    }
+    stopping.remove(group);
+    HostedGroup hosted = running.group(group);
+    if (hosted != null && hosted.replica().equals(empty)) {
+      LOG.info("group {} has no data here, and makes way for what its parent had of it", group);
+      running.evict(empty);
+    }
   }
 
   private boolean hasOtherStore(int child, long split) {
@@ -164,7 +204,7 @@ final class ForgottenForks {
             .thenComposeAsync(_ -> node.storage().flushStores(), node.threads().ordering())
             .whenCompleteAsync((_, _) -> running.release(to), node.threads().ordering()),
         _ -> {
-          LOG.warn("the forgotten group {} is now stored here as group {}", from, to);
+          LOG.warn("what a split had left here as group {} is now stored as group {}", from, to);
           onStored.accept(to);
         });
     return true;
@@ -199,6 +239,10 @@ final class ForgottenForks {
     misplaced.remove(group);
     Snapshot rows = node.storage().store(group).snapshot();
     int first = group % FIRST_SPARE_NUMBER;
+    String origin =
+        isBackup(node.storage().store(group))
+            ? "its parent's recovery"
+            : "a split that the directory has forgotten";
     whenSaved(
         group,
         rows,
@@ -206,9 +250,10 @@ final class ForgottenForks {
             .setAside(first, copy -> rows.copyTo(copy.restore(rows.checkpoint())), List.of()),
         place ->
             LOG.error(
-                "this node had a group {} from a split that the directory has forgotten, and its zones"
-                    + " go on without it. Its tasks may be nowhere else, so it is set aside in {}",
+                "this node had a group {} from {}, and its zones go on without it. Its tasks may be"
+                    + " nowhere else, so it is set aside in {}",
                 first,
+                origin,
                 place));
     return true;
   }

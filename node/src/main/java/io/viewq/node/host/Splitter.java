@@ -21,6 +21,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -57,6 +58,7 @@ final class Splitter {
   private final Map<Integer, Long> versions = new HashMap<>();
 
   private IntConsumer onForked = _ -> {};
+  private Predicate<GroupSplit> isUnderAnotherNumber = _ -> false;
 
   Splitter(HostContext node, RunningReplicas running, NodeSuspicions suspicions) {
     this.node = node;
@@ -67,6 +69,11 @@ final class Splitter {
   /** Names who hears of each child whose store has been made, and is durable. */
   void onForked(IntConsumer listener) {
     onForked = listener;
+  }
+
+  /** Names who knows whether a split's fork has yet to get its child's number. */
+  void askOfMisplacedForks(Predicate<GroupSplit> judge) {
+    isUnderAnotherNumber = judge;
   }
 
   /** Keeps a copy for each fork that is still to come here, and reports those that are level. */
@@ -147,6 +154,8 @@ final class Splitter {
     HostedGroup child = running.group(split.child());
     return (parent != null && parent.status().ready() && !parent.hasPassed(split))
         || forkingBackups.contains(split.child())
+        || forkingBackups.contains(ForgottenForks.spareNumberFor(split.child()))
+        || isUnderAnotherNumber.test(split)
         || (child != null
             && hasLeft(map, split.child())
             && child.replica().peek().logEnd().isPresent());
@@ -252,18 +261,26 @@ final class Splitter {
    * See {@link io.viewq.state.zones.ZoneSource#forkBackup}. For the parent's dispatcher. A node
    * that the child has left cannot tell whether it lives, so it makes the backup too. The replica
    * that starts from it sets it aside, and departs.
+   *
+   * <p>The parent purges these tasks next, so only the child's own data can excuse the backup. If a
+   * replica without any has the store, the backup waits under a spare number: see {@link
+   * ForgottenForks}.
    */
   void forkBackup(int parent, int child, Checkpoint at, Consumer<Changes> differences) {
-    create(parent, child, Split.checkpointOfBackup(at), differences);
+    Checkpoint first = Split.checkpointOfBackup(at);
+    if (!create(parent, child, first, differences) && !hasRows(child)) {
+      create(parent, ForgottenForks.spareNumberFor(child), first, differences);
+    }
   }
 
-  private void create(int parent, int child, Checkpoint first, Consumer<Changes> differences) {
+  /** Returns false if that group's store is in use, or has rows. */
+  private boolean create(int parent, int child, Checkpoint first, Consumer<Changes> differences) {
     if (!running.reserve(child)) {
-      return;
+      return false;
     }
-    if (node.storage().store(child).checkpoint().index() > 0) {
+    if (hasRows(child)) {
       running.release(child);
-      return;
+      return false;
     }
     if (first.view().filter(Split::isBackup).isEmpty()) {
       forking.put(child, parent);
@@ -274,6 +291,11 @@ final class Splitter {
     then(
         node.storage().forks().fork(parent, child, first, differences),
         () -> forked(parent, child, beganMillis));
+    return true;
+  }
+
+  private boolean hasRows(int group) {
+    return node.storage().store(group).checkpoint().index() > 0;
   }
 
   /** Only now may the child have a journal: one that begins after its store looks like damage. */

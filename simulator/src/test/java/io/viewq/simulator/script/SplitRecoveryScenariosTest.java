@@ -104,6 +104,28 @@ final class SplitRecoveryScenariosTest extends SplitStory {
   }
 
   @Test
+  void aNodeThatRunsAnEmptyReplicaOfTheChildMakesWayForItsBackup() {
+    move("", zone);
+    awaitWhole();
+    story.dismissCheckers();
+    story.node(A).rollBack(beforeTheSplit.getFirst());
+    story.wipe(B, C);
+    story.reboot(A);
+    story.start(A, B, C);
+    story.runFor(ofSeconds(5));
+    story.node(A).letGrantsPass();
+    assertThat(story.node(A).recover(0, Consent.TO_NEWEST_LOG)).isTrue();
+    story.runFor(ofSeconds(15));
+
+    assertThat(REPLICAS).allMatch(node -> story.node(node).logEnd(CHILD).isPresent());
+    story.wipe(A);
+    story.start(A);
+    story.runFor(ofSeconds(5));
+    assertThat(story.node(B).recover(CHILD, Consent.TO_NEWEST_LOG)).isTrue();
+    assertThat(story.stateOf("before", C)).isEqualTo(TaskState.READY);
+  }
+
+  @Test
   void aLostChildThatHadLeftItsParentsNodesGetsABackupToo() {
     int child = loseChildAtAnotherSite();
 
