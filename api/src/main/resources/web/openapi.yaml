@@ -1044,6 +1044,10 @@ paths:
                     description: Only for an admin of a secure cluster. The later of this node's time, and the latest date of a token that it has seen.
                     type: integer
                     format: int64
+                  token_key:
+                    description: Only for an admin of a secure cluster. A fingerprint of the key that signs tokens, which backups record.
+                    type: integer
+                    format: int32
                   may:
                     description: Permissions, such as `monitor`, `search` and `supervise`.
                     type: array
@@ -2033,7 +2037,7 @@ components:
         group: { type: integer, format: int32 }
         era: { type: integer, format: int64, description: It differs for each recovery or restore of the group. }
         kept_position: { $ref: "#/components/schemas/Count", description: Later ones may have been acknowledged and lost. }
-        resumed_prefixes: { type: array, items: { type: string } }
+        resumed_prefixes: { type: array, items: { type: string }, description: Those that overlap the zones of the request and of its token. }
     Quarantined: { const: true, description: "No task is given out, and no holder goes on, until a resume." }
 
     Error:

@@ -180,6 +180,19 @@ final class InProcessCluster implements AutoCloseable {
     }
   }
 
+  HttpResponse<String> postWith(String token, int number, String path, String body)
+      throws Exception {
+    Credentials bearer = Credentials.of(files().resolve("ca.pem"), token);
+    try (HttpClient http = bearer.httpClient()) {
+      HttpRequest request =
+          bearer
+              .request(Address.parse(address(number)), path)
+              .POST(HttpRequest.BodyPublishers.ofString(body))
+              .build();
+      return http.send(request, HttpResponse.BodyHandlers.ofString());
+    }
+  }
+
   Credentials operator() throws IOException {
     return Credentials.ofOperator(files());
   }

@@ -25,6 +25,7 @@ class ResumeByNameTest {
       old.start(1);
       old.awaitReady();
       ZONES.forEach(old::enqueue);
+      old.enqueue("yard\u202e");
       succeed(old.viewq("backup " + backup));
     }
     try (InProcessCluster cluster = new InProcessCluster(scratch.resolve("new"))) {
@@ -43,6 +44,7 @@ class ResumeByNameTest {
         }
       }
       assertThat(quarantined).containsExactly("wh10", "wh10-dock");
+      assertThat(succeed(cluster.viewq("resume yard")).out()).contains("such as yard\\u202e.");
     }
   }
 }

@@ -14,6 +14,7 @@ import io.viewq.cluster.config.Address;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.FutureTask;
@@ -21,6 +22,7 @@ import java.util.concurrent.TimeoutException;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import tools.jackson.databind.JsonNode;
 
 /** With sites, whoever issues a token says where it works. */
 @Timeout(120)
@@ -103,6 +105,14 @@ class SiteTokensTest extends InProcessClusterScenario {
                     .path("quarantined")
                     .asBoolean(false))
         .containsExactly(false, false, true);
+
+    JsonNode others = cluster.get(1, "/v1/quarantines?zone_prefix=wh011-").at("/quarantines/0");
+    String resume =
+        "{\"group\": %s, \"era\": %s}".formatted(others.get("group"), others.get("era"));
+    assertThat(cluster.postWith(Files.readString(local).strip(), 1, "/v1/resume", resume).body())
+        .contains("no such `group` for those zones");
+    assertThat(cluster.get(1, "/v1/quarantines").findValues("resumed_prefixes"))
+        .allMatch(JsonNode::isEmpty);
   }
 
   @Test

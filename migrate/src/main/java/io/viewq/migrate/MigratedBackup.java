@@ -44,6 +44,11 @@ public record MigratedBackup(BackupSource original, long keepFinishedMillis, Pat
   }
 
   @Override
+  public int tokenKey() {
+    return original.tokenKey();
+  }
+
+  @Override
   public boolean has(int group) {
     return original.has(group);
   }

@@ -44,6 +44,7 @@ import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.protocol.wire.ReadEvents;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
+import io.viewq.protocol.wire.Resume;
 import io.viewq.protocol.wire.Sought;
 import io.viewq.service.Call;
 import io.viewq.service.Caller;
@@ -68,7 +69,7 @@ final class NodeBackend implements Backend {
   private static final Reply UNKNOWN_GROUP =
       Replies.failure(
           ErrorCode.INVALID_REQUEST,
-          "This node knows no such `group`. Give one that GET /v1/quarantines lists.");
+          "This node knows no such `group` for those zones. Give one that GET /v1/quarantines lists.");
 
   private final HostContext node;
   private final Host host;
@@ -157,7 +158,7 @@ final class NodeBackend implements Backend {
 
   private void routeWide(ValidRequest valid, Caller caller) {
     Request request = valid.request();
-    if (request.hasResume() && !router.zones().hasGroup(request.getResume().getGroup())) {
+    if (request.hasResume() && !mayConcernItsGroup(request.getResume())) {
       caller.reply(UNKNOWN_GROUP);
     } else if (request.hasSearch()) {
       gatherings.admit(
@@ -173,6 +174,14 @@ final class NodeBackend implements Backend {
     } else {
       rerouter.submit(valid, caller);
     }
+  }
+
+  /** A token's limits narrow only the prefix, so it is this that keeps it out of other groups. */
+  private boolean mayConcernItsGroup(Resume resume) {
+    return router
+        .zones()
+        .groupsWithPrefix(ZonePrefix.of(resume.getZonePrefix(), resume.getWithSiteZone()))
+        .contains(resume.getGroup());
   }
 
   private static boolean isAboutQuarantine(Request request) {

@@ -55,9 +55,14 @@ public final class ZonePrefix {
     return covers(other.stem) && other.text.startsWith(text);
   }
 
+  /** Whether both cover some zone. */
+  public boolean overlaps(ZonePrefix other) {
+    return covers(other.stem) || other.covers(stem);
+  }
+
   /** Whether it covers any zone whose name belongs to that site. */
   public boolean overlapsSite(String site) {
-    return covers(site) || ofSite(site).covers(stem);
+    return overlaps(ofSite(site));
   }
 
   public boolean hasSiteZone() {

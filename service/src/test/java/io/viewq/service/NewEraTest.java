@@ -193,6 +193,17 @@ class NewEraTest extends GroupScenario {
   }
 
   @Test
+  void nobodyIsToldOfResumedZonesApartFromThoseItAskedAbout() {
+    group.beginEra();
+    long era = quarantines("").getFirst().getEra();
+    a.send(resumeOf(era, "dock-client-x")).result();
+
+    assertThat(a.send(resumeOf(era, "yard-1")).result().getResumed().getQuarantine())
+        .matches(left -> left.getResumedPrefixesList().equals(List.of("yard-1")));
+    assertThat(quarantines("yard").getFirst().getResumedPrefixesList()).containsExactly("yard-1");
+  }
+
+  @Test
   void prefixesAreBoundedAndAShorterOneStillFits() {
     group.beginEra();
     long era = quarantines("").getFirst().getEra();

@@ -3,10 +3,13 @@ package io.viewq.state;
 import io.viewq.group.Checkpoint;
 import io.viewq.rows.Store;
 import io.viewq.rows.Table;
+import io.viewq.state.access.Revocation;
+import io.viewq.state.access.RevokedTokens;
 import io.viewq.state.sessions.SessionTable;
 import io.viewq.state.tasks.EntryLimits;
 import io.viewq.state.tasks.TaskBoard;
 import io.viewq.state.zones.ZoneSet;
+import java.util.stream.Stream;
 
 /**
  * Turns a group's state from a backup into one that can go on. It drops the sessions, whose results
@@ -15,6 +18,8 @@ import io.viewq.state.zones.ZoneSet;
  */
 public final class BackupRestore {
   private static final long CACHE_BYTES = 16 << 20;
+
+  private static final byte[] AFTER_REVOCATIONS = {(byte) (RevocationTable.TAG + 1)};
 
   private BackupRestore() {}
 
@@ -27,11 +32,9 @@ public final class BackupRestore {
   public static void revive(
       Store store, Checkpoint seed, ZoneSet founded, int splitsMade, long keepFinishedMillis) {
     OwnedZones zones = zonesIn(store, founded);
-    // The new cluster has another key, so the revocations go. The zones and the level come back.
+    // The zones and the level come back. The revocations stay, in case the old signing key does.
     store.write(
-        seed,
-        rows ->
-            rows.deleteRange(Table.ROWS, RevocationTable.ROW.bytes(), new byte[] {(byte) 0xFF}));
+        seed, rows -> rows.deleteRange(Table.ROWS, AFTER_REVOCATIONS, new byte[] {(byte) 0xFF}));
     TaskBoard board = reviveTasks(store, seed, keepFinishedMillis);
     zones.revive(founded, splitsMade, board.eventsEnd());
     store.write(seed, zones::writeBack);
@@ -55,6 +58,15 @@ public final class BackupRestore {
           "a group of the backup has a site or a split that the cluster's map lacks, as after a recovery of the directory");
     }
     var _ = reviveTasks(store, seed, keepFinishedMillis);
+  }
+
+  /**
+   * Revokes all tokens of the old cluster's signing key, in place of the revocations that the
+   * backup has. It lacks those that were made later, so no token of that key can be trusted.
+   */
+  public static void revokeKey(Store store, Checkpoint seed, int keyFingerprint) {
+    RevokedTokens all = RevokedTokens.of(Stream.of(Revocation.ofKey(keyFingerprint)));
+    store.write(seed, rows -> RevocationTable.write(all, RevocationTable.NO_ERA, rows));
   }
 
   private static OwnedZones zonesIn(Store store, ZoneSet founded) {

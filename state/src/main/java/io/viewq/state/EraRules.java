@@ -65,7 +65,7 @@ record EraRules(StateMachine state) {
     }
     Resumed.Builder resumed = Resumed.newBuilder();
     if (quarantine.era() != 0) {
-      resumed.setQuarantine(quarantine.describe().setGroup(resume.getGroup()));
+      resumed.setQuarantine(quarantine.describe(asked).setGroup(resume.getGroup()));
     }
     return () -> Reply.newBuilder().setPosition(position).setResumed(resumed).build();
   }

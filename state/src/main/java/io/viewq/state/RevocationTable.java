@@ -26,8 +26,10 @@ public final class RevocationTable {
   /** That of a change that need not make the copy complete. */
   public static final long NO_ERA = -1;
 
-  /** Its tag is clear of those of tasks and of sessions. */
-  static final Key ROW = Key.tagged(0xF0).build();
+  /** It is clear of those of tasks and of sessions. */
+  static final int TAG = 0xF0;
+
+  private static final Key ROW = Key.tagged(TAG).build();
 
   private RevokedTokens revoked = RevokedTokens.NONE;
   private long completeEra = NO_ERA;
@@ -110,9 +112,13 @@ public final class RevocationTable {
 
   void writeBack(Changes changes) {
     if (!isWritten) {
-      RowWriter out = revoked.write(new RowWriter().signed(completeEra));
-      changes.put(Table.ROWS, ROW.bytes(), out.finish());
+      write(revoked, completeEra, changes);
       isWritten = true;
     }
+  }
+
+  static void write(RevokedTokens revoked, long completeEra, Changes changes) {
+    RowWriter out = revoked.write(new RowWriter().signed(completeEra));
+    changes.put(Table.ROWS, ROW.bytes(), out.finish());
   }
 }

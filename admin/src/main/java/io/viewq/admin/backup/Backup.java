@@ -175,6 +175,11 @@ public record Backup(Path directory, Sums sums, Manifest manifest, Duration keep
   }
 
   @Override
+  public int tokenKey() {
+    return manifest.tokenKey();
+  }
+
+  @Override
   public boolean has(int group) {
     return manifest.group(group).isPresent();
   }

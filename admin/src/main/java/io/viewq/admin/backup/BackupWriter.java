@@ -47,6 +47,12 @@ public record BackupWriter(
     List<StandbyHealth> standbys) {
   private static final Duration PATIENCE = Duration.ofSeconds(10);
 
+  /** Nodes that give an earlier one may lack the page that names the tokens' key. */
+  private static final int WHOAMI_REVISION = 3;
+
+  /** What the manifest records of the cluster, and the clients' map lacks. */
+  private record Settings(long keepEventsMillis, int tokenKey) {}
+
   /** Begins with the groups of that map. */
   public void write(ClusterMap first) throws IOException, InterruptedException {
     Optional<ClusterMap> untried = Optional.of(first);
@@ -65,7 +71,7 @@ public record BackupWriter(
       sources.renewMapAt(siteIn(first));
     }
     ClusterMap unsplit = sources.map().toBuilder().clearSplitGroups().build();
-    long keepEventsMillis = keepEventsMillis(sources);
+    Settings settings = settingsAt(sources);
     StandbySources copies = new StandbySources(standbys);
     Download download = new Download(sources, copies, credentials);
     try (Draft draft = new Draft(target);
@@ -110,11 +116,12 @@ public record BackupWriter(
               began,
               contents,
               sitesWithoutGroups,
-              keepEventsMillis,
+              settings.keepEventsMillis(),
               site,
               gaps,
               dates,
-              copies.datesOfGroups(began));
+              copies.datesOfGroups(began),
+              settings.tokenKey());
       draft.publish(manifest);
       new BackupNotice(sources, credentials).send(manifest, siteOfGroup);
       return Optional.empty();
@@ -159,14 +166,16 @@ public record BackupWriter(
                         .formatted(site, sites.isEmpty() ? "none" : names)));
   }
 
-  /** The clients' map lacks it. Nodes before 0.3.0 have no events, and so no setting. */
-  private long keepEventsMillis(Sources sources) throws IOException, InterruptedException {
+  /** Nodes before 0.3.0 have no events, and so no setting. */
+  private Settings settingsAt(Sources sources) throws IOException, InterruptedException {
     if (sources.map().getRevision() == 0) {
-      return 0;
+      return new Settings(0, 0);
     }
     try (DirectoryClient directory =
         new DirectoryClient(sources.addresses(), credentials, PATIENCE)) {
-      return directory.withLongestKeptEvents(directory.map(0)).settings().keepEvents().toMillis();
+      return new Settings(
+          directory.withLongestKeptEvents(directory.map(0)).settings().keepEvents().toMillis(),
+          sources.map().getRevision() >= WHOAMI_REVISION ? directory.tokenKey() : 0);
     } catch (ClusterException _) {
       throw new CommandException(
           ExitCode.UNAVAILABLE,

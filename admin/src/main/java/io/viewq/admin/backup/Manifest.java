@@ -10,10 +10,12 @@ import io.viewq.admin.text.Json;
 import io.viewq.api.backend.SiteSummary;
 import io.viewq.cluster.backup.BackupPoint;
 import io.viewq.cluster.config.ClusterConfig;
+import io.viewq.cluster.config.ConfigException;
 import io.viewq.cluster.config.Durations;
 import io.viewq.cluster.config.FirstSites;
 import io.viewq.cluster.config.PastGroups;
 import io.viewq.cluster.config.PastSplit;
+import io.viewq.node.backup.BackupSource;
 import io.viewq.protocol.wire.ClusterMap;
 import io.viewq.state.levels.Program;
 import java.io.IOException;
@@ -28,6 +30,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -49,6 +52,7 @@ import tools.jackson.databind.JsonNode;
  * @param olderSites in place of {@code takenAt}, the date of each site that has come from a standby
  *     that was behind. A dash stands for the shared groups
  * @param olderGroups the same for each such group, of which a site has the oldest
+ * @param tokenKey see {@link BackupSource#tokenKey}. Releases before 0.6.0 did not record it
  */
 public record Manifest(
     int version,
@@ -72,7 +76,9 @@ public record Manifest(
     @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
         Map<String, Instant> olderSites,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
-        Map<Integer, Instant> olderGroups) {
+        Map<Integer, Instant> olderGroups,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        int tokenKey) {
   static final String FILE = "manifest.json";
 
   /** Earlier releases can read it. */
@@ -97,7 +103,8 @@ public record Manifest(
       String site,
       List<Gap> missing,
       Map<String, Instant> olderSites,
-      Map<Integer, Instant> olderGroups) {
+      Map<Integer, Instant> olderGroups,
+      int tokenKey) {
     int version;
     if (!missing.isEmpty() || map.getSitesList().stream().anyMatch(it -> it.getNodesCount() == 0)) {
       version = VERSION_WITH_GAPS;
@@ -122,7 +129,8 @@ public record Manifest(
         site,
         missing,
         olderSites,
-        olderGroups);
+        olderGroups,
+        tokenKey);
   }
 
   /**
@@ -138,6 +146,17 @@ public record Manifest(
   }
 
   static Manifest read(Path directory) throws IOException {
+    try {
+      return ManifestCheck.passed(parse(directory));
+    } catch (JacksonException | ConfigException e) {
+      throw new IOException(
+          "the backup in %s is damaged: %s is not one that 'viewq backup' wrote (%s)"
+              .formatted(directory, FILE, ManifestCheck.describe(e)),
+          e);
+    }
+  }
+
+  private static Manifest parse(Path directory) throws IOException {
     JsonNode json = Json.MAPPER.readTree(Files.readAllBytes(directory.resolve(FILE)));
     int version = json.path("version").asInt(0);
     if (version < VERSION || version > VERSION_WITH_GAPS) {
@@ -145,7 +164,7 @@ public record Manifest(
           "the backup in %s has format version %d, and this program reads only versions up to %d"
               .formatted(directory, version, VERSION_WITH_GAPS));
     }
-    return Json.MAPPER.treeToValue(json, Manifest.class);
+    return ManifestCheck.WITHOUT_NULLS.treeToValue(json, Manifest.class);
   }
 
   void write(Path directory) throws IOException {

@@ -180,6 +180,12 @@ public final class DirectoryClient implements AutoCloseable {
         : Optional.of(TopologyJson.MAPPER.treeToValue(page, Origin.Founder.class));
   }
 
+  /** Returns the fingerprint of the key that signs tokens, or 0 if a node does not say. */
+  public int tokenKey() throws IOException, InterruptedException {
+    JsonNode page = persist(node -> credentials.request(node, "/v1/whoami"), Optional::of);
+    return page.path("token_key").asInt(0);
+  }
+
   /** Gives the proposal to each of those nodes once, and waits for answers without heeding them. */
   public void leaveWith(List<Address> keepers, Proposal proposal) {
     byte[] body = TopologyJson.MAPPER.writeValueAsBytes(proposal);

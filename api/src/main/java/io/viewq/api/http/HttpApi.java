@@ -238,7 +238,8 @@ public final class HttpApi {
       case "v1/resume" -> ZoneRoutes.resume();
       case "v1/events" -> ZoneRoutes.allEvents();
       case "v1/cluster" -> page(pages::cluster);
-      case "v1/whoami" -> page(() -> NodePages.bearer(grant, gate.latestIssueSecond()));
+      case "v1/whoami" ->
+          page(() -> NodePages.bearer(grant, gate.latestIssueSecond(), gate.tokenKey()));
       case "v1/node/doubt" ->
           new Endpoint(Permission.READ, HttpMethod.GET, (_, target) -> doubts.poll(target));
       case "v1/overview" -> monitoring(name, grant, zones -> pages.overview(token, zones));

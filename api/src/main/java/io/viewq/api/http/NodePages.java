@@ -241,7 +241,7 @@ final class NodePages {
     return inTime(surveyor.standbys(token, zones), Response::encoded);
   }
 
-  static Response bearer(TokenGrant grant, long latestIssueSecond) {
+  static Response bearer(TokenGrant grant, long latestIssueSecond, int tokenKey) {
     List<String> allowed =
         Stream.of(Permission.values())
             .filter(grant::allows)
@@ -257,7 +257,7 @@ final class NodePages {
                   "queues", grant.queues().isLimited() ? grant.queues().patterns() : List.of("*"))
               .strings("may", allowed);
           if (latestIssueSecond > 0 && grant.allows(Permission.ADMINISTER)) {
-            json.put("latest_issue_ms", latestIssueSecond * 1_000);
+            json.put("latest_issue_ms", latestIssueSecond * 1_000).put("token_key", tokenKey);
           }
         });
   }

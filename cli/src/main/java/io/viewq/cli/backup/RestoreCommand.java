@@ -21,6 +21,7 @@ import io.viewq.cluster.config.NodeConfig;
 import io.viewq.cluster.config.NodeFile;
 import io.viewq.cluster.config.Origin;
 import io.viewq.cluster.config.PastGroups;
+import io.viewq.cluster.security.NodeSecurity;
 import io.viewq.cluster.topology.Topology;
 import io.viewq.group.NodeId;
 import io.viewq.migrate.MigratedBackup;
@@ -95,7 +96,8 @@ public final class RestoreCommand implements Callable<Integer> {
   @Option(names = "--state", paramLabel = "PATH", description = "Likewise (default: DIR).")
   private Optional<Path> state;
 
-  private record Target(NodeConfig node, Path home, Path data) {
+  /** {@code files} is the node's directory, and {@code home} where it keeps its own state. */
+  private record Target(NodeConfig node, Path files, Path home, Path data) {
     boolean isInClusterOf(Backup backup) {
       return node.cluster().name().equals(backup.manifest().clusterId());
     }
@@ -146,6 +148,7 @@ public final class RestoreCommand implements Callable<Integer> {
       Topology map = isIntoOwnCluster ? replacedSite(target).requireMap() : null;
       if (map == null) {
         requireFit(backup, target);
+        requireNewTokenKey(backup, target);
       }
       if (!progress.hasFilled(target.name(), target.data())) {
         Staging.requireUnused(target.data());
@@ -236,7 +239,7 @@ public final class RestoreCommand implements Callable<Integer> {
       NodeConfig node = NodeFile.read(directory);
       NodePlaces places = NodePlaces.of(directory, state, data);
       places.bringStateUpToDate(new Owner(node.cluster().name(), node.self()));
-      return List.of(new Target(node, places.state(), places.data()));
+      return List.of(new Target(node, directory, places.state(), places.data()));
     }
     if (data.isPresent() || state.isPresent()) {
       throw usage(
@@ -260,12 +263,22 @@ public final class RestoreCommand implements Callable<Integer> {
 
   private Target targetOf(NodeId node) {
     Path home = directory.resolve(node.toString());
-    return new Target(NodeFile.read(home), home, home.resolve("data"));
+    return new Target(NodeFile.read(home), home, home, home.resolve("data"));
   }
 
   /** For a first node of a new cluster. */
   private boolean isOfSite(Target target) {
     return target.node().cluster().firstSites().of(target.node().self()).equals(site);
+  }
+
+  private static void requireNewTokenKey(Backup backup, Target target) throws IOException {
+    if (target.node().cluster().isSecure()
+        && backup.tokenKey() != 0
+        && NodeSecurity.tokenKeyIn(target.files()) == backup.tokenKey()) {
+      throw usage(
+          "%s has the token key of the cluster that was backed up, and the backup cannot know all tokens that were revoked there. Keep the key that 'viewq init' makes, and issue new tokens: viewq init DIR --nodes HOST:PORT,... %s"
+              .formatted(target.name(), backup.initOptions()));
+    }
   }
 
   private static void requireEventsKept(Backup backup, Target target) {

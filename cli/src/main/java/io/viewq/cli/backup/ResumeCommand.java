@@ -173,9 +173,9 @@ public final class ResumeCommand implements Callable<Integer> {
       out.printf(
           Locale.ROOT,
           "Zones that only begin with %s were left as they are: %,d, such as %s.%n",
-          name,
+          Terminal.escape(name),
           similarZonesLeft.size(),
-          similarZonesLeft.first());
+          Terminal.escape(similarZonesLeft.first()));
     }
     if (!partlyResumed.isEmpty()) {
       out.printf(

@@ -107,6 +107,6 @@ public record BackupPoint(
    */
   public Seed seed(Instant takenAt) {
     long rank = Duration.between(BEFORE_ALL_BACKUPS, takenAt).toSeconds();
-    return new Seed(~digest + 3, era + 1, rank, position + 1, timeMillis);
+    return new Seed(~digest + 4, era + 1, rank, position + 1, timeMillis);
   }
 }

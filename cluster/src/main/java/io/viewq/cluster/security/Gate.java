@@ -3,6 +3,7 @@ package io.viewq.cluster.security;
 import io.viewq.protocol.wire.Bearer;
 import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.protocol.wire.FailureCause;
+import io.viewq.state.access.Revocation;
 import io.viewq.state.access.RevokedTokens;
 import io.viewq.state.validation.InvalidRequestException;
 import io.viewq.state.validation.Requester;
@@ -167,6 +168,11 @@ public final class Gate {
     return verifier == null ? 0 : verifier.latestIssueSecond();
   }
 
+  /** Returns the fingerprint of the key that signs tokens, or 0 in a cluster without them. */
+  public int tokenKey() {
+    return verifier == null ? 0 : verifier.keyFingerprint();
+  }
+
   private static boolean hasFieldsOfNodes(ValidRequest valid) {
     return valid.bearer() != null
         || (!valid.isWrite()
@@ -176,6 +182,9 @@ public final class Gate {
 
   /** A new token can look older than its name's revocation, which would puzzle its owner. */
   private static String whyRevoked(Bearer bearer, RevokedTokens revoked) {
+    if (revoked.covers(Revocation.ofKey(new Revocation(0, bearer.getScope()).key()))) {
+      return "All tokens of this signing key are revoked, as they are after a restore into a new cluster. Give the cluster a new signing key, and issue other tokens.";
+    }
     long firstGoodSecond = revoked.firstGoodSecondOf(bearer.getName());
     return bearer.getIssuedSecond() >= firstGoodSecond
         ? RevokedTokens.MESSAGE

@@ -36,6 +36,12 @@ public record NodeSecurity(Renewal renewal, TokenVerifier tokens) {
     }
   }
 
+  /** Returns the fingerprint of the key by which the node in that directory checks tokens. */
+  public static int tokenKeyIn(Path home) throws IOException {
+    return TokenFormat.fingerprintOf(
+        Pem.readPublicKey(home.resolve(TOKEN_KEY_FILE), TokenFormat.KEY_ALGORITHM));
+  }
+
   public Tls tls() {
     return renewal.tls();
   }

@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import io.viewq.cluster.config.ConfigException;
 import io.viewq.state.access.Revocation;
 import java.nio.ByteBuffer;
@@ -54,11 +56,11 @@ final class TokenFormat {
   @JsonInclude(JsonInclude.Include.NON_NULL)
   record Claims(
       int v,
-      String jti,
-      String role,
-      String sub,
-      String zones,
-      @Nullable List<String> queues,
+      @JsonSetter(nulls = Nulls.FAIL) String jti,
+      @JsonSetter(nulls = Nulls.FAIL) String role,
+      @JsonSetter(nulls = Nulls.FAIL) String sub,
+      @JsonSetter(nulls = Nulls.FAIL) String zones,
+      @JsonSetter(contentNulls = Nulls.FAIL) @Nullable List<String> queues,
       @Nullable Long exp) {}
 
   private TokenFormat() {}
@@ -116,7 +118,10 @@ final class TokenFormat {
               JSON.readValue(decode(token.substring(0, claimsAt - 1)), Header.class),
               JSON.readValue(decode(token.substring(claimsAt, signedLength)), Claims.class))
           : null;
-    } catch (GeneralSecurityException | IllegalArgumentException | JacksonException _) {
+    } catch (GeneralSecurityException
+        | IllegalArgumentException
+        | JacksonException
+        | ArithmeticException _) {
       return null;
     }
   }
@@ -126,12 +131,17 @@ final class TokenFormat {
     return ByteBuffer.wrap(Sha256.of(((RSAPublicKey) key).getModulus().toString(16))).getInt() | 1;
   }
 
-  private static @Nullable TokenGrant grantOf(Header header, Claims claims) {
+  private static @Nullable TokenGrant grantOf(@Nullable Header header, @Nullable Claims claims) {
+    if (header == null || claims == null) {
+      return null;
+    }
     long issuedSecond = Objects.requireNonNullElse(header.iat(), 0L);
     if (claims.v() != VERSION || issuedSecond < 0 || issuedSecond > Revocation.LAST_ISSUE_SECOND) {
       return null;
     }
-    Optional<Instant> expiry = Optional.ofNullable(claims.exp()).map(Instant::ofEpochSecond);
+    Optional<Instant> expiry =
+        Optional.ofNullable(claims.exp())
+            .map(second -> Instant.ofEpochMilli(Math.multiplyExact(second, 1_000)));
     Set<Role> roles =
         Stream.of(claims.role().split(",", -1)).map(Role::parse).collect(Collectors.toSet());
     QueueRights queues =

@@ -72,6 +72,10 @@ public final class TokenVerifier {
     return Math.max(clock.instant().getEpochSecond(), latestSeenSecond.get());
   }
 
+  int keyFingerprint() {
+    return keyFingerprint;
+  }
+
   private Bearer bearerOf(TokenGrant grant) {
     return Bearer.newBuilder()
         .setToken(digestOf(grant.id()))

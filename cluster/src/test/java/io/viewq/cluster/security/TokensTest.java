@@ -19,11 +19,14 @@ import io.viewq.state.validation.ValidRequest;
 import java.security.KeyPair;
 import java.security.Signature;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ObjectNode;
+import tools.jackson.databind.util.RawValue;
 
 class TokensTest {
   private static final KeyPair KEYS = SecureDirectory.newTokenKeys();
@@ -179,20 +182,47 @@ class TokensTest {
 
   @Test
   void aTokenWithoutADateIsOlderThanAnyRevocationOfItsName() throws Exception {
-    Base64.Encoder base64 = Base64.getUrlEncoder().withoutPadding();
-    String signed =
-        base64.encodeToString("{\"alg\":\"RS256\",\"typ\":\"JWT\"}".getBytes(UTF_8))
-            + "."
-            + ISSUER.issue(ROBOT).split("\\.", -1)[1];
-    Signature signature = Signature.getInstance("SHA256withRSA");
-    signature.initSign(KEYS.getPrivate());
-    signature.update(signed.getBytes(UTF_8));
-    assertThat(gate.present(signed + "." + base64.encodeToString(signature.sign())))
+    assertThat(
+            gate.present(signed("{\"alg\":\"RS256\",\"typ\":\"JWT\"}", robotsClaims().toString())))
         .isEqualTo(ROBOT.issuedAt(0));
 
     revokeTheRobotsName();
 
     assertThatThrownBy(gate::grant).hasMessageContaining("revoked");
+  }
+
+  @Test
+  void aSignedTokenThatLacksAClaimOrHasAnOddOneIsRefused() throws Exception {
+    List<String> odd = new ArrayList<>(List.of(signed("null", robotsClaims().toString())));
+    odd.add(signed("{}", "null"));
+    for (String claim : List.of("v", "jti", "role", "sub", "zones")) {
+      odd.add(signed("{}", robotsClaims().without(claim).toString()));
+      odd.add(signed("{}", robotsClaims().putNull(claim).toString()));
+    }
+    odd.add(signed("{}", robotsClaims().put("exp", Long.MAX_VALUE).toString()));
+    odd.add(signed("{}", robotsClaims().put("exp", Long.MAX_VALUE / 500).toString()));
+    odd.add(signed("{}", robotsClaims().putRawValue("queues", new RawValue("[null]")).toString()));
+
+    for (String token : odd) {
+      assertThatThrownBy(() -> gate.present(token)).hasMessageContaining("damaged");
+    }
+  }
+
+  private static ObjectNode robotsClaims() {
+    byte[] claims = Base64.getUrlDecoder().decode(ISSUER.issue(ROBOT).split("\\.", -1)[1]);
+    return (ObjectNode) new JsonMapper().readTree(claims);
+  }
+
+  private static String signed(String header, String claims) throws Exception {
+    Base64.Encoder base64 = Base64.getUrlEncoder().withoutPadding();
+    String text =
+        base64.encodeToString(header.getBytes(UTF_8))
+            + "."
+            + base64.encodeToString(claims.getBytes(UTF_8));
+    Signature signature = Signature.getInstance("SHA256withRSA");
+    signature.initSign(KEYS.getPrivate());
+    signature.update(text.getBytes(UTF_8));
+    return text + "." + base64.encodeToString(signature.sign());
   }
 
   /** Nodes of 0.4.0 refuse any other. */

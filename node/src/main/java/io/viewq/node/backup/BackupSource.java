@@ -10,6 +10,9 @@ public interface BackupSource {
   /** Returns the time up to which it has all of a group, which ranks it among other backups. */
   Instant dateOf(int group);
 
+  /** Returns the fingerprint of the key that signed its cluster's tokens, or 0 if unknown. */
+  int tokenKey();
+
   /** Whether {@link #frozen} can answer for the group. */
   boolean has(int group);
 

@@ -108,7 +108,11 @@ public final class Restorer {
     Restore rows = store.restore(frozen.checkpoint());
     backup.read(frozen.group(), chunk -> rows.write(chunk).join());
     rows.commit().join();
-    return revive(store, group, frozen, backup.dateOf(group), map, cluster);
+    Checkpoint seed = revive(store, group, frozen, backup.dateOf(group), map, cluster);
+    if (!map.isPublished() && backup.tokenKey() != 0) {
+      BackupRestore.revokeKey(store, seed, backup.tokenKey());
+    }
+    return seed;
   }
 
   /** Takes a store that holds a backup's rows to the point from which the group goes on. */

@@ -64,11 +64,13 @@ public final class Quarantine {
     return resumedPrefixes.stream().filter(it -> !prefix.includes(it)).count() < MOST_PREFIXES;
   }
 
-  public QuarantineInfo.Builder describe() {
+  /** Names no resumed prefix apart from those zones, which may be all that a token can see. */
+  public QuarantineInfo.Builder describe(ZonePrefix zones) {
     return QuarantineInfo.newBuilder()
         .setEra(era)
         .setKeptPosition(keptPosition)
-        .addAllResumedPrefixes(resumedPrefixes.stream().map(ZonePrefix::text).toList());
+        .addAllResumedPrefixes(
+            resumedPrefixes.stream().filter(zones::overlaps).map(ZonePrefix::text).toList());
   }
 
   /** Replaces any earlier one, so zones that had been resumed must be checked again. */

@@ -46,8 +46,9 @@ final class Searches {
   Found.Builder page() throws Refusal {
     if (search.getSought() == Sought.QUARANTINES) {
       Quarantine quarantine = tables.ledger().quarantine;
-      return quarantine.mayCoverSomeOf(ZonePrefix.of(search))
-          ? page.addQuarantines(quarantine.describe().setGroup(search.getGroup()))
+      ZonePrefix zones = ZonePrefix.of(search);
+      return quarantine.mayCoverSomeOf(zones)
+          ? page.addQuarantines(quarantine.describe(zones).setGroup(search.getGroup()))
           : page;
     }
     Key index =
