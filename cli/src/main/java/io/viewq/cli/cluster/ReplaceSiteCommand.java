@@ -1,5 +1,7 @@
 package io.viewq.cli.cluster;
 
+import static java.util.stream.Collectors.joining;
+
 import io.viewq.admin.CommandException;
 import io.viewq.admin.ExitCode;
 import io.viewq.admin.connect.DirectoryClient;
@@ -140,12 +142,21 @@ final class ReplaceSiteCommand extends ArrivalCommands.ArrivalCommand {
       out tasks until it reached another site. Old nodes that return keep their data, and serve none.\
       """
             .formatted(Terminal.ranges(SiteLoss.reseatedGroups(before, plan)), site)
+        + guests()
         + Standbys.of(before, site)
             .map(
                 it ->
                     "%nIts standby at %s will follow the new history, and set aside what that lacks. To go on from the standby, run 'viewq standby promote' first."
                         .formatted(it.host()))
             .orElse("");
+  }
+
+  /** The directory refuses the change while any of them has a standby. */
+  private String guests() {
+    return before.sites().stream()
+        .filter(it -> it.servesAt().equals(site))
+        .map(it -> "%nThey include those of %s, which serves at %s.".formatted(it.name(), site))
+        .collect(joining());
   }
 
   @Override

@@ -90,7 +90,7 @@ public final class StandbyCommands {
     @Option(names = "--dry-run", description = "Only say what would be done.")
     boolean dryRun;
 
-    abstract MapChange change();
+    abstract Proposal proposal();
 
     /** Throws if the change, which the directory would make, should not be made. */
     void check(Topology before) throws InterruptedException {}
@@ -107,7 +107,7 @@ public final class StandbyCommands {
         check(before);
       }
       if (!dryRun) {
-        MapPage made = commit(directory, Proposal.of(change()));
+        MapPage made = commit(directory, proposal());
         updateMaps(made);
         after = made.map();
       }
@@ -120,7 +120,7 @@ public final class StandbyCommands {
     private MapPage plan(DirectoryClient directory, Topology map)
         throws IOException, InterruptedException {
       requireLevel(map);
-      return directory.propose(Proposal.of(change()).asDryRun());
+      return directory.propose(proposal().asDryRun());
     }
   }
 
@@ -152,12 +152,12 @@ public final class StandbyCommands {
     private Optional<Integer> replicas;
 
     @Override
-    MapChange change() {
+    Proposal proposal() {
       if (replicas.filter(count -> count < 1).isPresent()) {
         throw CommandException.usage(
             "--replicas must be at least 1; 'viewq standby remove' deletes all copies");
       }
-      return new MapChange.AddStandby(site, host, mbit, replicas.orElse(0));
+      return Proposal.of(new MapChange.AddStandby(site, host, mbit, replicas.orElse(0)));
     }
 
     @Override
@@ -167,10 +167,14 @@ public final class StandbyCommands {
         return "%s %s a standby %s."
             .formatted(site, after.equals(before) ? "has" : "would have", settings);
       }
-      return before == null
-          ? "%s has a standby %s. It is of use once 'viewq status' shows it as current."
-              .formatted(site, settings)
-          : "The standby of %s is now %s.".formatted(site, settings);
+      if (before == null) {
+        return "%s has a standby %s. It is of use once 'viewq status' shows it as current."
+            .formatted(site, settings);
+      }
+      return "The standby of %s is now %s.".formatted(site, settings)
+          + (after.keepers().size() < before.keepers().size()
+              ? " The other nodes delete their copies once those have all that they have."
+              : "");
     }
   }
 
@@ -178,12 +182,13 @@ public final class StandbyCommands {
   static final class RemoveCommand extends Change {
     @Option(
         names = "--force",
-        description = "Go ahead though the site is not seen serving, and they may be its last.")
+        description =
+            "Go ahead though the site is switching or not seen serving, and they may be its last.")
     private boolean force;
 
     @Override
-    MapChange change() {
-      return new MapChange.RemoveStandby(site);
+    Proposal proposal() {
+      return new Proposal(new MapChange.RemoveStandby(site), /* dryRun= */ false, force);
     }
 
     @Override

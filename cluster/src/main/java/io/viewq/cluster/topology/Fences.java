@@ -41,10 +41,19 @@ public final class Fences {
     return of(map, site).stream().anyMatch(Fence::keepsData);
   }
 
-  /** Returns the site whose discard all copies of that group are kept for, if there is one. */
+  /**
+   * Returns the site whose discard all copies of that group are kept for, if there is one. That
+   * includes the groups which had moved before a promotion in a switch, and so have no old era.
+   */
   public static Optional<String> siteKeeping(Topology map, int group) {
     return map.sites().stream()
-        .filter(site -> keeping(site, group).findAny().isPresent())
+        .filter(site -> site.fences().stream().anyMatch(Fence::keepsData))
+        .filter(
+            site ->
+                keeping(site, group).findAny().isPresent()
+                    || (map.hasGroup(group)
+                        && group != map.directory()
+                        && Standbys.covers(map, site.name(), group)))
         .map(Site::name)
         .findFirst();
   }
@@ -57,8 +66,9 @@ public final class Fences {
         .toList();
   }
 
+  /** Whether the group has an old era whose data is kept. */
   public static boolean keepsDataOf(Topology map, int group) {
-    return siteKeeping(map, group).isPresent();
+    return map.sites().stream().anyMatch(site -> keeping(site, group).findAny().isPresent());
   }
 
   /**
@@ -114,7 +124,8 @@ public final class Fences {
   }
 
   static Topology discard(Topology map, String site) {
-    return edit(map, site, Fence::withoutData);
+    Topology next = edit(map, site, Fence::withoutData);
+    return keepsOldData(map, site) ? Standbys.releaseFormerKeepers(next, site) : next;
   }
 
   static Topology vouch(Topology map, MapChange.VouchForFence word) {
@@ -155,42 +166,6 @@ public final class Fences {
                 .filter(it -> fence.version() == report.fence() && it.keptTo() == Fence.UNKNOWN)
                 .map(it -> fence.with(it.keepingTo(position)))
                 .orElse(fence));
-  }
-
-  static void requireNoOldData(Topology map, String site) {
-    if (keepsOldData(map, site)) {
-      throw new ConfigException(
-          "%s has been promoted, and its old data is kept; see 'viewq standby gap %1$s', and run 'viewq standby discard %1$s' first"
-              .formatted(site));
-    }
-  }
-
-  /** Throws if a change would give away zones that an old side may still serve. */
-  static void requireRespected(Topology before, Topology after) {
-    Stream<Integer> splitting =
-        after.splits().stream()
-            .filter(split -> !split.isCalledOff() && !isAsBefore(split, before))
-            .map(split -> split.isDecided() ? split.child() : split.parent());
-    Stream<Integer> ceding =
-        after.sitesUnderWay().stream()
-            .filter(site -> before.plannedSite(site.name()).isEmpty())
-            .flatMap(site -> site.awaited().stream());
-    Optional<String> unfenced =
-        Stream.concat(splitting, ceding)
-            .flatMap(it -> unfencedSiteOf(after, it).stream())
-            .findFirst();
-    if (unfenced.isPresent()) {
-      throw new ConfigException(
-          "that takes zones from %s, whose old nodes may still serve them. Wait until 'viewq status' shows it as fenced, or stop those and run 'viewq resume --site %1$s --old-nodes-stopped'"
-              .formatted(unfenced.get()));
-    }
-  }
-
-  private static boolean isAsBefore(GroupSplit split, Topology before) {
-    return before
-        .splitOf(split.child())
-        .filter(it -> it.version() == split.version() && it.site().equals(split.site()))
-        .isPresent();
   }
 
   private static boolean isOpen(Fence fence) {

@@ -128,6 +128,10 @@ public sealed interface MapChange {
    *     undo each other's promotion. 0 skips that check
    * @param absent the nodes there that do not answer
    * @param completeAtMs see {@link Fence.Group#completeAtMillis}, by group
+   * @param waiting groups of the site that were seen not to serve. An undoing takes these too, and
+   *     lets the others that its promotion did not take move as usual
+   * @param holders by group, the nodes there that have copies, the best first. It is needed only
+   *     where others than the keepers have them. Release 0.5.0 knows neither of these two
    */
   @JsonTypeName("promote")
   record Promote(
@@ -135,8 +139,18 @@ public sealed interface MapChange {
       String to,
       @JsonSetter(nulls = Nulls.AS_EMPTY) long seen,
       @JsonSetter(nulls = Nulls.AS_EMPTY) List<NodeId> absent,
-      @JsonSetter(nulls = Nulls.AS_EMPTY) Map<Integer, Long> completeAtMs)
-      implements MapChange {}
+      @JsonSetter(nulls = Nulls.AS_EMPTY) Map<Integer, Long> completeAtMs,
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+          List<Integer> waiting,
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+          Map<Integer, List<NodeId>> holders)
+      implements MapChange {
+    /** Describes one that goes by the map alone. */
+    public Promote(
+        String site, String to, long seen, List<NodeId> absent, Map<Integer, Long> completeAtMs) {
+      this(site, to, seen, absent, completeAtMs, List.of(), Map.of());
+    }
+  }
 
   /**
    * An operator's word that the old nodes of the site's fences, up to that version, are stopped.

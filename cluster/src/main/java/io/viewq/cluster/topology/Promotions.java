@@ -46,28 +46,39 @@ public record Promotions(int replicas) {
               .formatted(site.name(), to, site.place(), standby.host()));
     }
     boolean swaps = !to.equals(site.place());
-    if (!swaps && !standby.switching()) {
-      return map;
-    }
-    String lostPlace = swaps ? site.place() : standby.host();
-    Topology swapped = swaps ? new Switches(replicas).swap(map, site) : map;
     // An undoing takes back what the promotion took, even if some of that has moved on since.
     Optional<Fence> undone =
         site.fences().reversed().stream()
             .filter(it -> it.keepsData() && it.place().equals(to))
             .findFirst();
+    // What an undoing has left to move may have stopped since.
+    boolean isRepeat = !swaps && !standby.switching();
+    if (isRepeat && undone.isEmpty()) {
+      return map;
+    }
+    String lostPlace = swaps ? site.place() : standby.host();
+    Topology swapped = swaps ? new Switches(replicas).swap(map, site) : map;
     List<NodeId> lost =
         map.nodes().stream()
             .filter(it -> undone.isPresent() ? !it.site().equals(to) : it.site().equals(lostPlace))
             .map(Member::node)
             .toList();
+    List<Integer> covered = Standbys.groupsOf(map, site.name());
     List<Integer> groups =
         undone
-            .map(fence -> groupsKeptBy(fence, map))
-            .orElseGet(() -> Standbys.groupsOf(map, site.name()));
+            .map(
+                fence ->
+                    map.dataGroups()
+                        .filter(
+                            it ->
+                                (!isRepeat && isKeptBy(fence, map, it))
+                                    || (covered.contains(it) && change.waiting().contains(it)))
+                        .boxed()
+                        .toList())
+            .orElse(covered);
     Topology next =
         new Reseating(site.name(), lostPlace, lost, map.site(to).orElseThrow().ring(), replicas)
-            .promoting(swapped, groups, group -> holdersAt(to, map, site, group), change);
+            .promoting(swapped, groups, group -> holdersOf(group, map, site, change), change);
     if (change.seen() > 0
         && !next.equals(map)
         && site.fences().stream().anyMatch(it -> it.version() > change.seen())) {
@@ -83,8 +94,8 @@ public record Promotions(int replicas) {
   }
 
   /**
-   * Old nodes have pulled nothing since a promotion, and so have only the groups that it took from
-   * them, with those that were split off later. Any other moves there as usual.
+   * Old nodes have pulled nothing since a promotion, and so have the old history only of the groups
+   * that it took from them, with those that were split off later.
    */
   private static boolean isKeptBy(Fence fence, Topology map, int group) {
     return fence.group(group).isPresent()
@@ -94,8 +105,10 @@ public record Promotions(int replicas) {
             .isPresent();
   }
 
-  /** Returns the nodes at that site that may have a copy of the group, the likeliest first. */
-  private static List<NodeId> holdersAt(String place, Topology map, Site site, int group) {
+  /** Returns the nodes at the new place that may have a copy of the group, the likeliest first. */
+  private static List<NodeId> holdersOf(
+      int group, Topology map, Site site, MapChange.Promote change) {
+    Stream<NodeId> seen = change.holders().getOrDefault(group, List.of()).stream();
     // A child that the old side lacks is made again where its parent is.
     Stream<NodeId> fenced =
         SplitLineage.of(map, group).line().reversed().stream()
@@ -104,9 +117,7 @@ public record Promotions(int replicas) {
     Standby standby = requireNonNull(site.standby());
     Stream<NodeId> keepers =
         standby.keepers().stream().sorted(comparing(standby.awaited()::contains));
-    return Stream.concat(fenced, keepers)
-        .filter(node -> map.find(node).filter(it -> it.site().equals(place)).isPresent())
-        .distinct()
-        .toList();
+    return Standbys.at(
+        map, change.to(), Stream.of(seen, fenced, keepers).flatMap(it -> it).distinct().toList());
   }
 }

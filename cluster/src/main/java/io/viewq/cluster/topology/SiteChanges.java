@@ -1,5 +1,7 @@
 package io.viewq.cluster.topology;
 
+import static java.util.Objects.requireNonNull;
+
 import io.viewq.cluster.config.ClusterConfig;
 import io.viewq.cluster.config.ConfigException;
 import io.viewq.cluster.topology.Member.State;
@@ -45,7 +47,30 @@ record SiteChanges(ClusterConfig cluster, Editor editor) {
               : editor.putOnRings(next, heir);
     }
     next = editor.adapt(map, retireAll(next, staying));
-    return reseat(next, site.name(), next.stayingAt(site.name()), _ -> true);
+    next = reseat(next, site.name(), next.stayingAt(site.name()), _ -> true);
+    requireNoCopiesPassedOver(map, next, site.name());
+    return next;
+  }
+
+  /**
+   * The new nodes begin from a backup, or from nothing. The operator has asked that only for the
+   * lost site's own groups, and not while a switch has put some of them elsewhere.
+   */
+  private static void requireNoCopiesPassedOver(Topology before, Topology after, String lost) {
+    for (Site site : Standbys.sitesOf(before)) {
+      Standby standby = requireNonNull(site.standby());
+      boolean isTaken =
+          Standbys.placesOf(before, site.name()).contains(lost)
+              && (standby.switching() || !site.name().equals(lost))
+              && Pool.numbersOf(before, site.name()).stream()
+                  .anyMatch(it -> after.group(it).leastEra() > before.group(it).leastEra());
+      if (isTaken) {
+        throw new ConfigException(
+            "groups of %s serve at %s, and would go back to a backup though %s has their copies; run 'viewq standby promote %1$s --to %3$s' first. Only if %3$s is lost too, give those up with 'viewq standby remove %1$s --force'"
+                .formatted(
+                    site.name(), lost, site.place().equals(lost) ? standby.host() : site.place()));
+      }
+    }
   }
 
   /** Takes a site's nodes out, and has its groups live as the shared ones do. */
@@ -58,7 +83,6 @@ record SiteChanges(ClusterConfig cluster, Editor editor) {
     Site site = require(map, name);
     Topology next = map;
     if (!site.isRemoved()) {
-      Fences.requireNoOldData(map, name);
       requireHostOfNone(map, name);
       if (site.standby() != null && !change.abandoned().isEmpty()) {
         throw new ConfigException(

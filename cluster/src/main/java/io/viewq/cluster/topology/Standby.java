@@ -13,9 +13,9 @@ import java.util.stream.Stream;
  * @param host another site, or the site itself while it serves elsewhere
  * @param mbit caps what the host pulls from the site, in megabits a second
  * @param nodes those of the host that each keep a copy of every group
- * @param former those that have been taken off, and keep their copies while any is awaited, or
- *     while it is switching
- * @param awaited those of {@code nodes} that have taken such a place, and have yet to be filled
+ * @param former those that have been taken off, or have had replicas before a switch. They keep
+ *     what they have while any is awaited, or while it is switching
+ * @param awaited those of {@code nodes} that have yet to show that they have all of that
  * @param switching whether the groups are still moving from the host to the former keepers
  */
 public record Standby(
@@ -44,13 +44,15 @@ public record Standby(
     this(host, mbit, nodes, former, awaited, /* switching= */ false);
   }
 
-  Standby switchingFrom(List<NodeId> keepers) {
+  /** Takes the nodes of both places that have copies or replicas as the switch begins. */
+  Standby switchingFrom(List<NodeId> holders) {
     return new Standby(
-        host, mbit, nodes, Placement.without(keepers, nodes), List.of(), /* switching= */ true);
+        host, mbit, nodes, Placement.without(holders, nodes), List.of(), /* switching= */ true);
   }
 
-  Standby switched() {
-    return new Standby(host, mbit, nodes, List.of(), List.of());
+  /** Returns it at rest, with former keepers that stay until all the present ones are filled. */
+  Standby succeeding(List<NodeId> holders) {
+    return new Standby(host, mbit, nodes, holders, holders.isEmpty() ? List.of() : nodes);
   }
 
   /** Returns all nodes that keep copies just now, in the order in which they offer to pull. */

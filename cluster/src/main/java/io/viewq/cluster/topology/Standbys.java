@@ -55,6 +55,30 @@ public final class Standbys {
     return groups;
   }
 
+  /**
+   * Returns those of them of which it is to begin a copy if it has none. A former keeper at the
+   * host only keeps what it has, since that may be a small part of a large site.
+   */
+  public static SortedSet<Integer> groupsDueAt(Topology map, NodeId node) {
+    SortedSet<Integer> groups = new TreeSet<>();
+    sitesKeptBy(map, node)
+        .filter(site -> !isRetiring(map, of(map, site).orElseThrow(), node))
+        .forEach(site -> groups.addAll(groupsOf(map, site)));
+    return groups;
+  }
+
+  /** Whether the node waits only for the keepers at its own place to have what it has. */
+  public static boolean isRetiring(Topology map, Standby standby, NodeId node) {
+    return standby.former().contains(node) && !at(map, standby.host(), List.of(node)).isEmpty();
+  }
+
+  /** Returns those of the nodes that are at that site. */
+  static List<NodeId> at(Topology map, String site, List<NodeId> nodes) {
+    return nodes.stream()
+        .filter(node -> map.find(node).filter(it -> it.site().equals(site)).isPresent())
+        .toList();
+  }
+
   private static Stream<String> sitesKeptBy(Topology map, NodeId node) {
     return fedSitesOf(map).stream()
         .filter(site -> requireNonNull(site.standby()).keepers().contains(node))
@@ -92,7 +116,7 @@ public final class Standbys {
   }
 
   /** Returns the sites that may have seats of that one's groups. */
-  private static List<String> placesOf(Topology map, String site) {
+  static List<String> placesOf(Topology map, String site) {
     return Stream.concat(
             map.site(site).map(Site::place).stream(),
             of(map, site).filter(Standby::switching).map(Standby::host).stream())
@@ -131,10 +155,6 @@ public final class Standbys {
       throw new ConfigException(
           "the directory would not outlive %s, which has the majority of its replicas %s, so nothing could take that site's place; add a third site first"
               .formatted(site.place(), map.directoryReplicas()));
-    } else if (old != null && old.switching() && replicas != old.nodes().size()) {
-      throw new ConfigException(
-          "%s is switching to %s; run 'viewq cluster wait' first"
-              .formatted(site.name(), site.place()));
     }
     Standby asked =
         old == null
@@ -150,8 +170,16 @@ public final class Standbys {
   }
 
   static Topology remove(Topology map, String name) {
-    Fences.requireNoOldData(map, name);
     return map.with(requireSite(map, name).withStandby(null));
+  }
+
+  /** After a discard they have nothing to pass on. A switch still needs them. */
+  static Topology releaseFormerKeepers(Topology map, String name) {
+    Site site = map.site(name).orElseThrow();
+    Standby standby = site.standby();
+    return standby == null || standby.switching()
+        ? map
+        : map.with(site.withStandby(standby.succeeding(List.of())));
   }
 
   static Topology record(Topology map, MapChange.Filled report) {
@@ -203,14 +231,24 @@ public final class Standbys {
     return sitesOf(map).stream().flatMap(site -> requireNonNull(site.standby()).keepers().stream());
   }
 
-  /** Whether no copy is moving to another node. */
+  /** Whether no copy is moving to another node, and none keeps a node from being emptied. */
   static boolean areSettled(Topology map) {
-    return sitesOf(map).stream()
-        .map(it -> requireNonNull(it.standby()))
-        .allMatch(it -> it.former().isEmpty() && !it.switching());
+    return sitesOf(map).stream().allMatch(site -> isSettled(map, site));
   }
 
-  /** A node that is taken off may have the only copy, so it keeps that until its heir is filled. */
+  private static boolean isSettled(Topology map, Site site) {
+    Standby standby = requireNonNull(site.standby());
+    // Until a discard, nothing is copied.
+    boolean isIdle = Fences.keepsOldData(map, site.name());
+    return !standby.switching()
+        && standby.former().stream()
+            .allMatch(node -> isIdle && map.find(node).filter(Member::takesReplicas).isPresent());
+  }
+
+  /**
+   * A node that is taken off may have the only copy, so it keeps that until its heirs are filled.
+   * Those are the new keepers, or all that stay if there are to be fewer.
+   */
   static Standby placed(Topology map, Standby standby, int replicas) {
     List<NodeId> ring = ringOf(map, standby.host());
     List<NodeId> nodes =
@@ -221,7 +259,10 @@ public final class Standbys {
                 .limit(replicas)
                 .toList());
     List<NodeId> awaited =
-        new ArrayList<>(standby.awaited().stream().filter(nodes::contains).toList());
+        new ArrayList<>(
+            replicas < standby.nodes().size()
+                ? nodes
+                : standby.awaited().stream().filter(nodes::contains).toList());
     while (nodes.size() < Math.min(replicas, ring.size())) {
       NodeId next = choose(map, Placement.without(ring, nodes), nodes);
       nodes.add(next);
@@ -230,15 +271,15 @@ public final class Standbys {
     List<NodeId> former =
         standby.keepers().stream()
             .filter(node -> !nodes.contains(node) && map.find(node).isPresent())
-            .filter(node -> !standby.awaited().contains(node))
             .toList();
-    if (standby.switching()) {
-      return new Standby(
-          standby.host(), standby.mbit(), nodes, former, List.of(), /* switching= */ true);
-    }
-    return former.isEmpty() || awaited.isEmpty()
-        ? new Standby(standby.host(), standby.mbit(), nodes, List.of(), List.of())
-        : new Standby(standby.host(), standby.mbit(), nodes, former, awaited);
+    boolean areNeeded = !former.isEmpty() && (standby.switching() || !awaited.isEmpty());
+    return new Standby(
+        standby.host(),
+        standby.mbit(),
+        nodes,
+        areNeeded ? former : List.of(),
+        areNeeded ? awaited : List.of(),
+        standby.switching());
   }
 
   /** Picks a node in the rack that has the fewest of these copies, and then with the fewest. */
@@ -261,10 +302,7 @@ public final class Standbys {
   }
 
   private static int countOutside(Topology map, String site, List<NodeId> nodes) {
-    return (int)
-        nodes.stream()
-            .filter(node -> map.find(node).filter(it -> it.site().equals(site)).isEmpty())
-            .count();
+    return nodes.size() - at(map, site, nodes).size();
   }
 
   static Site requireSite(Topology map, String name) {

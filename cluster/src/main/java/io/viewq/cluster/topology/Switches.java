@@ -43,7 +43,6 @@ public record Switches(int replicas) {
     if (site.place().equals(to.name())) {
       return map;
     }
-    Fences.requireNoOldData(map, site.name());
     if (standby == null) {
       throw new ConfigException(
           "%s has no standby; run 'viewq standby add %1$s --at %s' first"
@@ -59,8 +58,16 @@ public record Switches(int replicas) {
     }
     Topology swapped = swap(map, site);
     Site next = swapped.site(site.name()).orElseThrow();
-    return swapped.with(
-        next.withStandby(requireNonNull(next.standby()).switchingFrom(standby.keepers())));
+    // A replica that leaves may be the only copy at its place, though its node is no keeper.
+    List<NodeId> seated =
+        Standbys.groupsOf(map, site.name()).stream()
+            .flatMap(group -> map.group(group).assignment().nodes().stream())
+            .toList();
+    List<NodeId> holders =
+        Stream.concat(standby.keepers().stream(), Standbys.at(map, site.place(), seated).stream())
+            .distinct()
+            .toList();
+    return swapped.with(next.withStandby(requireNonNull(next.standby()).switchingFrom(holders)));
   }
 
   /**
@@ -75,7 +82,7 @@ public record Switches(int replicas) {
             .limit(replicas)
             .toList();
     // Those of a switch that is turned back still have their copies.
-    List<NodeId> keepers = old.switching() ? old.former() : List.of();
+    List<NodeId> keepers = Standbys.at(map, site.place(), old.former());
     Standby next =
         Standbys.placed(
             map,
@@ -90,9 +97,11 @@ public record Switches(int replicas) {
     for (Site site : Standbys.sitesOf(map)) {
       Standby standby = requireNonNull(site.standby());
       if (standby.switching() && groupsToMove(map, site.name()).isEmpty()) {
+        // The replicas have all that the former keepers at their own place had.
+        List<NodeId> leavers = Standbys.at(map, standby.host(), standby.former());
         next =
             plan(
-                next.with(site.withStandby(standby.switched())),
+                next.with(site.withStandby(standby.succeeding(leavers))),
                 site.name(),
                 Pool.hosting(map, site.name()).names(map));
       }

@@ -122,7 +122,9 @@ class PromotionsTest {
 
     cluster.make(new MapChange.VouchForFence("a", fence().version() - 1));
     assertRefused(move, "may still serve");
-    cluster.make(new MapChange.VouchForFence("a", fence().version())).make(move);
+    cluster.make(new MapChange.VouchForFence("a", fence().version()));
+    assertRefused(move, "standby discard");
+    cluster.make(new MapChange.Halve(2, 0, 0));
   }
 
   @Test

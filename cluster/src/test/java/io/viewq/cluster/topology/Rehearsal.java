@@ -116,12 +116,21 @@ final class Rehearsal {
     for (int round = 0; !map.isSettled(); round++) {
       assertThat(round).as("rounds of moves").isLessThan(10_000);
       witness.accept(map);
+      fillKeepers();
       for (int number = 0; number < map.groups().size(); number++) {
         grantWish(number);
       }
       map = Editor.publish(map);
     }
     return this;
+  }
+
+  void fillKeepers() {
+    for (Site site : Standbys.fedSitesOf(map)) {
+      for (NodeId node : Standbys.of(map, site.name()).orElseThrow().awaited()) {
+        map = editor.apply(map, Proposal.of(new MapChange.Filled(site.name(), node)));
+      }
+    }
   }
 
   void grantWish(int number) {

@@ -24,7 +24,7 @@ class StandbysTest {
         .isEqualTo(cluster.map);
 
     List<NodeId> before = standbyOf("a").nodes();
-    cluster.make(add("a", "h", 24, 2)).make(add("a", "h", 8, 0));
+    cluster.make(add("a", "h", 24, 2)).make(add("a", "h", 8, 0)).settle();
     assertThat(standbyOf("a"))
         .isEqualTo(new Standby("h", 8, before.subList(0, 2), List.of(), List.of()));
 
@@ -85,6 +85,21 @@ class StandbysTest {
     assertThat(standbyOf("a").keepers()).containsExactly(heir);
     assertThat(cluster.map.find(first)).isEmpty();
     assertThat(cluster.map.isSettled()).isTrue();
+  }
+
+  @Test
+  void keepersThatAreNoLongerWantedStayUntilAllOthersAreFilled() {
+    List<NodeId> all = cluster.make(add("a", "h", 1, 0)).map.sites().getFirst().standby().nodes();
+
+    cluster.make(add("a", "h", 1, 2)).make(new MapChange.Filled("a", all.get(0)));
+    assertThat(standbyOf("a").keepers()).isEqualTo(all);
+
+    // The first was filled when there was one former keeper, and the second has not been.
+    cluster.make(add("a", "h", 1, 1));
+    assertThat(standbyOf("a").keepers()).isEqualTo(all);
+
+    cluster.make(new MapChange.Filled("a", all.get(0)));
+    assertThat(standbyOf("a").keepers()).containsExactly(all.get(0));
   }
 
   @Test

@@ -8,6 +8,7 @@ import io.viewq.cluster.config.ConfigException;
 import io.viewq.group.NodeId;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -50,6 +51,66 @@ class SwitchesTest {
     assertThat(seats()).containsExactlyElementsOf(HOME);
     assertThat(cluster.map.site("a").orElseThrow().servesAt()).isEmpty();
     assertThat(standby().keepers()).hasSize(3).isSubsetOf(HOST);
+  }
+
+  @Test
+  void nodesThatHadReplicasKeepThemUntilTheKeepersAreFilled() {
+    switchTo("h");
+    List<NodeId> others = Placement.without(HOME, standby().nodes());
+    finishMoves();
+
+    assertThat(standby().former()).hasSameElementsAs(others);
+    assertThat(others)
+        .map(it -> new Custody(cluster.map, it))
+        .allMatch(it -> it.keepsLeaver(2) && it.dueCopies().isEmpty());
+
+    cluster.fillKeepers();
+    assertThat(standby().keepers()).doesNotContainAnyElementsOf(others);
+  }
+
+  @Test
+  void aKeeperThatIsReplacedInASwitchStaysUntilItsHeirIsFilled() {
+    switchTo("h");
+    NodeId keeper = standby().nodes().getFirst();
+    cluster.make(new MapChange.Replace(keeper, cluster.newAddress()));
+    finishMoves();
+    assertThat(standby().former()).contains(keeper);
+
+    cluster.settle();
+    assertThat(cluster.map.find(keeper)).isEmpty();
+  }
+
+  @Test
+  void aPromotionSeatsTheNodesThatWereSeenToHaveTheCopies() {
+    switchTo("h");
+    finishMoves();
+    List<NodeId> holders = standby().nodes();
+
+    cluster.make(
+        new MapChange.Promote("a", "a", 0, List.of(), Map.of(), List.of(), Map.of(2, holders)));
+
+    assertThat(cluster.map.replicasOf(2)).hasSameElementsAs(holders);
+    assertThat(cluster.map.replicasOf(3)).isNotEqualTo(holders);
+  }
+
+  @Test
+  void afterAPromotionInASwitchTheOldNodesKeepEveryGroupAndCanTakeItBack() {
+    switchTo("h");
+    while (!cluster.map.group(2).hasArrived()) {
+      cluster.grantWish(2);
+      cluster.startNodes();
+    }
+    cluster.make(new MapChange.Promote("a", "h", 0, List.of(), Map.of()));
+    assertThat(Fences.keepsDataOf(cluster.map, 2)).as("it has an old era").isFalse();
+    assertThat(HOME)
+        .map(it -> new Custody(cluster.map, it))
+        .allMatch(it -> it.awaitsDiscard(2) && it.keepsLeaver(2));
+
+    cluster.make(new MapChange.Promote("a", "a", 0, List.of(), Map.of()));
+    assertThat(cluster.map.replicasOf(2)).as("it serves, and may move").isSubsetOf(HOST);
+
+    cluster.make(new MapChange.Promote("a", "a", 0, List.of(), Map.of(), List.of(2), Map.of()));
+    assertThat(seats()).isSubsetOf(HOME);
   }
 
   /** With two sites, each shared group has its majority at one of them. */
@@ -146,6 +207,13 @@ class SwitchesTest {
     assertRefused(new MapChange.RemoveSite("h", List.of()), "a serves at h");
     cluster.make(new MapChange.AddStandby("a", "a", 10, 0));
     switchTo("a");
+  }
+
+  private void finishMoves() {
+    while (Switches.isUnderWay(cluster.map, "a")) {
+      GROUPS.forEach(cluster::grantWish);
+      cluster.startNodes();
+    }
   }
 
   private int decideSplit() {

@@ -30,8 +30,9 @@ final class CopyZones implements ZoneSource {
 
   CopyZones(int group, Topology map, Forker forker) {
     this.group = group;
-    this.first = ZoneSets.first(map, group);
-    this.firstPosition = ZoneSets.firstPosition(map, group);
+    // A recovered directory may lack the group, whose copy then runs only until it is set aside.
+    this.first = map.hasGroup(group) ? ZoneSets.first(map, group) : ZoneSet.ALL;
+    this.firstPosition = map.hasGroup(group) ? ZoneSets.firstPosition(map, group) : 1;
     this.forker = forker;
   }
 

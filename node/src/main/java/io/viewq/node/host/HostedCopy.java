@@ -11,6 +11,7 @@ import io.viewq.group.Status;
 import io.viewq.group.View;
 import io.viewq.group.copy.Copy;
 import io.viewq.group.copy.CopySource;
+import io.viewq.group.copy.Fenced;
 import io.viewq.loop.Strand;
 import io.viewq.loop.Workers;
 import io.viewq.loop.Workers.Haste;
@@ -57,6 +58,7 @@ public final class HostedCopy implements KeptCopy {
   private boolean isHeld;
   private @Nullable CompletableFuture<Void> settingAside;
   private long setAsideAtMillis;
+  private long askedForInEra;
 
   HostedCopy(
       DispatchConfig config,
@@ -172,8 +174,31 @@ public final class HostedCopy implements KeptCopy {
                     "the standby's copy of group {} is set aside in {}: {}", group, place, why));
   }
 
+  /** Notes that a directory of that era has this node keep it. */
+  void noteAskedFor(long directoryEra) {
+    askedForInEra = directoryEra;
+  }
+
+  /** Returns the era of the last directory that is known to have asked for it, or 0. */
+  long authority() {
+    return Math.max(askedForInEra, copy.fenced().map(Fenced::authority).orElse(0L));
+  }
+
+  /** Whether its state has all of its log that it ever will. */
+  boolean isAtItsEnd() {
+    return copy.hasAppliedAll() || hasFailed();
+  }
+
+  /** Notes that it is wanted, and so may come to hold more than has been set aside. */
+  void goOn() {
+    settingAside = null;
+  }
+
   /** Returns whether {@link #setAside} has succeeded, and otherwise sees to it that it will. */
   boolean isSetAside(String why) {
+    if (settingAside == null && !isAtItsEnd()) {
+      return false;
+    }
     long nowMillis = node.clock().monotonicMillis();
     if (settingAside == null
         || (settingAside.isCompletedExceptionally()

@@ -1,8 +1,8 @@
 package io.viewq.node.host;
 
+import io.viewq.cluster.topology.Custody;
 import io.viewq.cluster.topology.Fences;
 import io.viewq.cluster.topology.GroupSplit;
-import io.viewq.cluster.topology.Standbys;
 import io.viewq.cluster.topology.Topology;
 import io.viewq.group.Checkpoint;
 import io.viewq.group.Split;
@@ -64,18 +64,7 @@ public final class RunningCopies {
   private IntConsumer onHandedOver = _ -> {};
   private BooleanSupplier mayHandOver = () -> false;
   private volatile Topology map;
-
-  /**
-   * The groups of which the map has this node keep copies, or would if they were not moving here.
-   */
-  private Set<Integer> covered = Set.of();
-
-  /** The copies that were here when the directory's era changed, and that no map has had since. */
-  private final Set<Integer> perhapsForgotten = new HashSet<>();
-
-  /** It begins at 0, since the node may have stopped just after it saved a recovered map. */
-  private long directoryEra;
-
+  private Custody custody;
   private boolean isTicking;
 
   RunningCopies(
@@ -85,6 +74,7 @@ public final class RunningCopies {
     this.ordering = ordering;
     this.workers = workers;
     this.map = node.directory().map();
+    this.custody = new Custody(map, node.self());
     this.work =
         new StandbyWork(
             new StandbyContext(
@@ -103,11 +93,7 @@ public final class RunningCopies {
   void recover() {
     for (int group : node.log().groups()) {
       if (Copy.isKeptIn(node.log().journal(group)) && running.reserve(group)) {
-        if (map.hasGroup(group)) {
-          start(group, OptionalLong.empty());
-        } else {
-          delete(group);
-        }
+        start(group, OptionalLong.empty());
       }
     }
   }
@@ -136,12 +122,8 @@ public final class RunningCopies {
   /** Takes a map that is on this node's disk. */
   void follow(Topology saved) {
     map = saved;
-    covered = Standbys.groupsKeptBy(map, node.self());
-    if (map.directoryEra() != directoryEra) {
-      directoryEra = map.directoryEra();
-      perhapsForgotten.addAll(copies.keySet());
-    }
-    perhapsForgotten.removeAll(covered);
+    custody = new Custody(map, node.self());
+    copies.values().forEach(this::noteAuthority);
     prepareForks();
     work.follow(map, copies.values());
     keepTicking();
@@ -162,8 +144,8 @@ public final class RunningCopies {
   void evict(ReplicaHost replica) {
     int group = replica.group();
     HostedGroup hosted = running.group(group);
-    if (!covered.contains(group)
-        || isMovingHere(group)
+    if (!custody.keepsLeaver(group)
+        || custody.isMovingHere(group)
         || hosted == null
         || hosted.failure().isPresent()
         || hosted.isSuperseded()
@@ -195,21 +177,22 @@ public final class RunningCopies {
   }
 
   private void keepTicking() {
-    if (!isTicking && (!covered.isEmpty() || !copies.isEmpty())) {
+    if (!isTicking && hasWork()) {
       isTicking = true;
       ordering.loop().repeatWhile(PERIOD_MILLIS, this::tick);
     }
+  }
+
+  private boolean hasWork() {
+    return !custody.dueCopies().isEmpty() || !copies.isEmpty();
   }
 
   private boolean tick() {
     Set<Integer> before = Set.copyOf(copies.keySet());
     List.copyOf(copies.values()).forEach(this::endIfUnwanted);
     prepareForks();
-    for (int group : covered) {
-      if (!isMovingHere(group)
-          && !copies.containsKey(group)
-          && !awaitsFork(group)
-          && running.reserve(group)) {
+    for (int group : custody.dueCopies()) {
+      if (!copies.containsKey(group) && !awaitsFork(group) && running.reserve(group)) {
         start(group, OptionalLong.empty());
       }
     }
@@ -218,7 +201,7 @@ public final class RunningCopies {
     }
     Optional<String> obstacle = obstacle();
     copies.values().forEach(copy -> copy.tick(obstacle));
-    isTicking = !covered.isEmpty() || !copies.isEmpty();
+    isTicking = hasWork();
     return isTicking;
   }
 
@@ -235,10 +218,6 @@ public final class RunningCopies {
                 node.storage().isDiskLow()
                     || ordering.isRefusingEntries()
                     || space.spareBytes() < marginBytes);
-  }
-
-  private boolean isMovingHere(int group) {
-    return map.group(group).assignment().names(node.self());
   }
 
   private void start(int group, OptionalLong completeAtMillis) {
@@ -259,6 +238,14 @@ public final class RunningCopies {
             workers);
     copies.put(group, copy);
     running.addState(group, HostedState.of(copy));
+    noteAuthority(copy);
+  }
+
+  private void noteAuthority(HostedCopy hosted) {
+    if (custody.awaitsDiscard(hosted.group())
+        || (custody.isFed(hosted.group()) && !hosted.copy().isFenced())) {
+      hosted.noteAskedFor(map.directoryEra());
+    }
   }
 
   private void endIfUnwanted(HostedCopy hosted) {
@@ -267,50 +254,39 @@ public final class RunningCopies {
     if (copy.isInstalling() || forking.containsValue(group)) {
       return;
     }
-    boolean isKept = Fences.keepsDataOf(map, group) && !copy.isEmpty();
-    if (!copy.isFenced() && Fences.isOfNewSide(map, node.self(), group, copy.end().epoch().era())) {
-      if (hosted.isSetAside("it would outrank the old data that an undoing goes back to")) {
-        stop(hosted, _ -> {}, () -> delete(group));
+    boolean isOldData = custody.awaitsDiscard(group) && !copy.isEmpty();
+    boolean isFed = custody.isFed(group) && !copy.isFenced();
+    if (!copy.isFenced() && custody.isOfNewSide(group, copy.end().epoch().era())) {
+      deleteIfSafe(hosted); // It would outrank the old data that an undoing goes back to.
+    } else if (!custody.isMovingHere(group)) {
+      if (isOldData || isFed) {
+        hosted.goOn();
+      } else {
+        deleteIfSafe(hosted);
       }
-    } else if (copy.isFenced() || (isKept && !copy.isFaulty())) {
-      endIfNotKept(hosted);
-    } else if (isKept
-        && !hosted.isSetAside("it is faulty, and may be the last that a promotion has")) {
-      return;
-    } else if (perhapsForgotten.contains(group)
-        && !copy.isEmpty()
-        && !hosted.isSetAside(
-            "the recovered directory lacks its standby, and may have forgotten it")) {
-      return;
-    } else if (!covered.contains(group) || (isMovingHere(group) && hosted.asSource().isEmpty())) {
-      stop(hosted, _ -> {}, () -> delete(group));
-    } else if (isMovingHere(group) && mayHandOver.getAsBoolean()) {
+    } else if (copy.isFenced() || (isOldData && !copy.isFaulty())) {
+      // Such a copy may be the last of its history, so the replica must get every entry.
+      if (hosted.isAtItsEnd()) {
+        stop(hosted, Dispatcher::writeBack, () -> handOver(group));
+      }
+    } else if (!isFed || hosted.asSource().isEmpty()) {
+      deleteIfSafe(hosted);
+    } else if (mayHandOver.getAsBoolean()) {
       stop(hosted, Dispatcher::writeBack, () -> handOver(group));
     }
   }
 
-  /** Such a copy may be the last of its history, so a replica must get every entry that it has. */
-  private void endIfNotKept(HostedCopy hosted) {
+  /** The only way in which a copy is deleted. It may have to be asked again. */
+  private void deleteIfSafe(HostedCopy hosted) {
     int group = hosted.group();
-    if (!hosted.copy().hasAppliedAll() && !hosted.hasFailed()) {
-      return;
-    }
-    if (isMovingHere(group)) {
-      stop(hosted, Dispatcher::writeBack, () -> handOver(group));
-    } else if (!Fences.keepsDataOf(map, group) && isSafeToDelete(hosted)) {
+    if (hosted.copy().isEmpty()
+        || custody.doubtAbout(group, hosted.authority()).map(hosted::isSetAside).orElse(true)) {
       stop(hosted, _ -> {}, () -> delete(group));
     }
-  }
-
-  /** A directory that has been recovered since may have forgotten the fence, and not ended it. */
-  private boolean isSafeToDelete(HostedCopy hosted) {
-    return hosted.copy().fenced().filter(it -> it.authority() == map.directoryEra()).isPresent()
-        || hosted.isSetAside("a promotion had fenced it, which the directory may have forgotten");
   }
 
   private void stop(HostedCopy hosted, Consumer<Dispatcher> lastWork, Runnable then) {
     copies.remove(hosted.group());
-    perhapsForgotten.remove(hosted.group());
     running.removeState(hosted.group());
     node.tap().copyStopped(hosted.group());
     hosted.copy().close();
@@ -393,7 +369,7 @@ public final class RunningCopies {
         && !parent.copy().isFaulty()
         && !running.isReserved(split.child())
         && (!split.isDecided()
-            || (covered.contains(split.child()) && !isMovingHere(split.child())));
+            || (custody.isFed(split.child()) && !custody.isMovingHere(split.child())));
   }
 
   /** Whether the parent's copy may yet fork it, which spares the uplink a snapshot. */
@@ -402,7 +378,7 @@ public final class RunningCopies {
         .filter(
             split ->
                 forkable.containsKey(group)
-                    || (covered.contains(split.parent()) && awaitsFork(split.parent())))
+                    || (custody.isFed(split.parent()) && awaitsFork(split.parent())))
         .isPresent();
   }
 

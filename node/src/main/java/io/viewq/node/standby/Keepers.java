@@ -4,6 +4,7 @@ import static java.util.Comparator.comparing;
 
 import io.viewq.group.Clock;
 import io.viewq.group.NodeId;
+import io.viewq.group.log.Mark;
 import io.viewq.node.standby.StandbyMessage.Held;
 import io.viewq.node.standby.StandbyMessage.Standing;
 import java.util.List;
@@ -98,6 +99,15 @@ final class Keepers {
     return others.entrySet().stream()
         .flatMap(other -> copyOf(other.getKey(), other.getValue(), group).stream())
         .max(comparing((Neighbour it) -> it.held().end()).thenComparingLong(Keepers::completeAt));
+  }
+
+  /** Whether that keeper has said, since that time, that it has nothing of the group after that. */
+  boolean hasNoMore(NodeId node, int group, Mark end, long sinceMillis) {
+    Other other = others.get(node);
+    return other != null
+        && other.standing != null
+        && other.toldAtMillis >= sinceMillis
+        && copyOf(node, other, group).filter(it -> it.held().end().isAfter(end)).isEmpty();
   }
 
   private static long completeAt(Neighbour copy) {

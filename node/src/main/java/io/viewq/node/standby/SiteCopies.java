@@ -40,7 +40,14 @@ final class SiteCopies {
   private Topology map;
   private List<Integer> groups = List.of();
   private List<Integer> movingHere = List.of();
-  private boolean isAwaited;
+  private boolean isRetiring;
+
+  /** The former keepers that wait for this one to be filled. */
+  private List<NodeId> predecessors = List.of();
+
+  /** What it had before this time does not show that it has all that they have. */
+  private long awaitedSinceMillis;
+
   private long toldAtMillis = Long.MIN_VALUE / 2;
 
   SiteCopies(
@@ -66,7 +73,15 @@ final class SiteCopies {
     groups = Standbys.groupsOf(map, site);
     movingHere =
         groups.stream().filter(it -> map.group(it).assignment().names(node.self())).toList();
-    isAwaited = standby.awaited().contains(node.self());
+    isRetiring = Standbys.isRetiring(map, standby, node.self());
+    List<NodeId> waiting =
+        standby.awaited().contains(node.self()) && !standby.switching()
+            ? standby.former()
+            : List.of();
+    if (!predecessors.containsAll(waiting)) {
+      awaitedSinceMillis = node.clock().monotonicMillis();
+    }
+    predecessors = waiting;
     // During a switch both sides have keepers, and each has its own puller.
     keepers.setNodes(
         standby.keepers().stream().filter(it -> siteOf(it).equals(siteOf(node.self()))).toList());
@@ -100,13 +115,16 @@ final class SiteCopies {
 
   void tick() {
     int stopped = (int) feeds.values().stream().filter(it -> it.obstacle().isPresent()).count();
-    keepers.tick(stopped, transfers(/* isAtSite= */ true) > 0);
+    // One that begins no further copies could not pull those for the others.
+    int lacking = isRetiring ? groups.size() - feeds.size() : 0;
+    keepers.tick(stopped + lacking, transfers(/* isAtSite= */ true) > 0);
     step();
     long nowMillis = node.clock().monotonicMillis();
     if (nowMillis - toldAtMillis >= NEEDS_MILLIS) {
       toldAtMillis = nowMillis;
       tellNeeds();
-      if (isAwaited && isFilled()) {
+      if (!predecessors.isEmpty() && isFilled()) {
+        awaitedSinceMillis = nowMillis; // If the report is lost, it may not hold for long.
         node.maps().report(new MapChange.Filled(site, node.self()));
       }
     }
@@ -132,7 +150,15 @@ final class SiteCopies {
     return groups.stream()
         .filter(group -> !movingHere.contains(group))
         .map(feeds::get)
-        .allMatch(feed -> feed != null && feed.isWhole());
+        .allMatch(feed -> feed != null && feed.isWhole() && hasCaughtUp(feed.kept()));
+  }
+
+  /** A copy can be whole and old. If the site is lost, only the predecessors can tell. */
+  private boolean hasCaughtUp(KeptCopy kept) {
+    return kept.copy().completeAtMillis().orElse(Long.MIN_VALUE) >= awaitedSinceMillis
+        || predecessors.stream()
+            .allMatch(
+                it -> keepers.hasNoMore(it, kept.group(), kept.copy().end(), awaitedSinceMillis));
   }
 
   /** Each replica keeps its own spool, so that the standby can go on from any of them. */

@@ -272,12 +272,15 @@ final class PromotionScenariosTest {
 
   @Test
   void aZoneThatHasLeftThePromotedSiteEndsNoSessionOfAnUndoing() {
+    assertThat(operator.move(ZONE, HOST)).isTrue();
+    machines.await("the child serves", 60_000, () -> operator.map().showsFounded(split().child()));
+    int child = split().child();
     Fence fence = promoteWhileCutOff();
+    assertThat(fence.group(child)).isPresent();
     story.story.reunite();
     story.awaitConfirmed(fence);
-    assertThat(operator.move(ZONE, HOST)).isTrue();
     assertThat(operator.awaitSettled(60_000)).isTrue();
-    int child = operator.map().zones().groupOf(ZONE);
+    assertThat(Standbys.groupsOf(operator.map(), SITE)).doesNotContain(child);
     machines.cutOff(story.machinesAt(HOST));
     story.recover(story.promote(SITE).orElseThrow());
 
