@@ -1372,6 +1372,8 @@ paths:
                 after: { type: integer, format: int64, description: A position. }
                 from: { type: integer, format: int64, description: The last page's `next`. }
                 tasks: { type: boolean, description: Whether to give each `task`. }
+                serving: { type: boolean, description: "Read the replica that serves, whose `fence` is 0, and no fenced one." }
+                unfinished_from: { type: string, description: "Read all unfinished tasks in place of events: empty, or the last page's `next_unfinished`." }
             example: { group: 57, after: 88123407 }
       responses:
         "200":
@@ -1386,6 +1388,16 @@ paths:
                   sure_position: { type: integer, format: int64, description: What follows was not known to be stable. }
                   next: { type: integer, format: int64, description: 0 on the last page. }
                   whole: { type: boolean, description: False if some of the events may have expired. }
+                  splits: { type: integer, format: int32, description: How many splits it and its ancestors have applied. }
+                  next_unfinished: { type: string, description: Empty on the last page. }
+                  unfinished:
+                    type: array
+                    items:
+                      type: object
+                      required: [info, task]
+                      properties:
+                        info: { type: string, description: "A `TaskInfo` of the native protocol, in Base64." }
+                        task: { type: string, description: Its line for `viewq import`. }
                   changes:
                     type: array
                     items:
@@ -1393,6 +1405,7 @@ paths:
                       required: [event]
                       properties:
                         event: { type: string, description: "An `Event` of the native protocol, in Base64." }
+                        info: { type: string, description: "The `TaskInfo` of its task at the end, if that is remembered, in Base64." }
                         held: { type: boolean, description: It is the claim under which the task was held at the end. }
                         state: { type: string, description: "That of its task at the end, if that was unfinished and this event enqueued, stopped or finished one of that id." }
                         task: { type: string, description: That task's line for `viewq import`. }

@@ -45,8 +45,8 @@ record NodeAdministration(
 
   @Override
   public CompletableFuture<Optional<OldReplica>> oldReplica(
-      int group, long afterPosition, long from) {
-    return host.copies().oldReplicas().read(group, afterPosition, from);
+      int group, OldReplica.Question question) {
+    return host.copies().oldReplicas().read(group, question);
   }
 
   @Override

@@ -24,6 +24,7 @@ import io.viewq.state.Ordered;
 import io.viewq.state.Outcome;
 import io.viewq.state.ResultDigest;
 import io.viewq.state.StateMachine;
+import io.viewq.state.UnfinishedPage;
 import io.viewq.state.access.RevocationSource;
 import io.viewq.state.former.OldFormats;
 import io.viewq.state.levels.LevelSource;
@@ -235,6 +236,12 @@ public final class Dispatcher implements Application {
   public GapPage gap(long afterPosition, long from) {
     applyAll();
     return GapPage.read(state, afterPosition, from);
+  }
+
+  /** See {@link UnfinishedPage#read}. */
+  public Optional<UnfinishedPage> unfinished(String from) {
+    applyAll();
+    return UnfinishedPage.read(state, from);
   }
 
   /**

@@ -2,6 +2,8 @@ package io.viewq.state;
 
 import io.viewq.protocol.wire.Event;
 import io.viewq.protocol.wire.GetTask;
+import io.viewq.protocol.wire.NewTask;
+import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
 import io.viewq.protocol.wire.TaskInfo;
 import io.viewq.protocol.wire.TaskState;
@@ -10,7 +12,6 @@ import io.viewq.state.zones.SurrenderedTask;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 
 /**
  * One page of what a group did after the position from which its standby went on. A group lists the
@@ -18,17 +19,10 @@ import java.util.Set;
  *
  * @param next where the following page begins, or 0 if this is the last
  * @param isWhole false if some of those events may have expired
+ * @param splits how many the state's zones list, which tells whose tasks it still has
  */
-public record GapPage(List<Change> changes, long next, boolean isWhole) {
+public record GapPage(List<Change> changes, long next, boolean isWhole, int splits) {
   private static final int MOST_EVENTS = 1_000;
-
-  private static final Set<Event.Kind> DECISIVE =
-      Set.of(
-          Event.Kind.ENQUEUED,
-          Event.Kind.COMPLETED,
-          Event.Kind.CANCELLED,
-          Event.Kind.CANCEL_REQUESTED,
-          Event.Kind.DEAD);
 
   /** The change that takes a page to this size is its last. */
   private static final int MOST_BYTES = 1 << 20;
@@ -36,21 +30,34 @@ public record GapPage(List<Change> changes, long next, boolean isWhole) {
   /**
    * An event.
    *
-   * @param isHeld whether it is the claim under which the task is held at the group's end
-   * @param unfinished the task as it is then, if it is unfinished, and this enqueued it, stopped
-   *     it, or finished an earlier task with its id
+   * @param task the one that has its id at the group's end, without payload and result
+   * @param isHeld whether it is the claim under which that is held
+   * @param unfinished all of that task, if it is unfinished, and this enqueued it, stopped it, or
+   *     finished an earlier task with its id
    */
-  public record Change(Event event, boolean isHeld, Optional<SurrenderedTask> unfinished) {}
+  public record Change(
+      Event event, Optional<TaskInfo> task, boolean isHeld, Optional<SurrenderedTask> unfinished) {}
 
   /** Takes the {@code next} of the last page as {@code from}, or else 0. */
   public static GapPage read(StateMachine state, long afterPosition, long from) {
+    int splits = state.zones().share().splits().size();
     if (state.checkpoint().position() <= afterPosition) {
-      return new GapPage(List.of(), 0, /* isWhole= */ true);
+      return new GapPage(List.of(), 0, /* isWhole= */ true, splits);
     }
     LaterEvents events = state.board().laterEvents();
     Filler filler = new Filler(state);
     long next = events.read(afterPosition, from, filler::take);
-    return new GapPage(filler.changes, next, events.hasAllAfter(afterPosition));
+    return new GapPage(filler.changes, next, events.hasAllAfter(afterPosition), splits);
+  }
+
+  /** A delayed task gets all that is left of its delay, so that an import never ends that early. */
+  static SurrenderedTask withTerms(StateMachine state, String zone, TaskInfo task) {
+    NewTask terms = state.board().unlistedTermsOf(zone, task.getId());
+    if (task.getState() == TaskState.DELAYED && task.hasDueAtMs()) {
+      long wallMillis = state.checkpoint().timeMillis() + state.wallOffsetMillis();
+      terms = terms.toBuilder().setDelayMs(Math.max(0, task.getDueAtMs() - wallMillis)).build();
+    }
+    return new SurrenderedTask(zone, task, terms);
   }
 
   private static final class Filler {
@@ -66,54 +73,48 @@ public record GapPage(List<Change> changes, long next, boolean isWhole) {
     /** Returns whether there is room for more. */
     boolean take(Event event) {
       if (state.zones().share().owns(event.getZone())) {
-        Change change = new Change(event, isHeldUnder(event), unfinishedFrom(event));
+        Optional<TaskInfo> task = taskOf(event);
+        Change change =
+            new Change(
+                event,
+                task.map(it -> it.toBuilder().clearPayload().clearResult().build()),
+                task.filter(it -> isHeldUnder(event, it)).isPresent(),
+                task.filter(it -> SurrenderedZones.UNFINISHED.contains(it.getState()))
+                    .filter(it -> accountsFor(event, it))
+                    .map(it -> withTerms(state, event.getZone(), it)));
         changes.add(change);
+        bytes += change.task.map(TaskInfo::getSerializedSize).orElse(0);
         bytes += change.unfinished.map(it -> it.info().getSerializedSize()).orElse(0);
       }
       bytes += event.getSerializedSize();
       return ++events < MOST_EVENTS && bytes < MOST_BYTES;
     }
 
-    private boolean isHeldUnder(Event event) {
-      if (event.getKind() != Event.Kind.CLAIMED) {
-        return false;
-      }
-      TaskInfo task = taskOf(event);
-      return (task.getState() == TaskState.CLAIMED || task.getState() == TaskState.OVERDUE)
+    private static boolean isHeldUnder(Event event, TaskInfo task) {
+      return event.getKind() == Event.Kind.CLAIMED
+          && (task.getState() == TaskState.CLAIMED || task.getState() == TaskState.OVERDUE)
           && task.getClaimedAtMs() == event.getAtMs()
           && task.getAttempt() == event.getAttempt();
     }
 
-    private Optional<SurrenderedTask> unfinishedFrom(Event event) {
-      String zone = event.getZone();
-      return Optional.of(event)
-          .filter(it -> DECISIVE.contains(it.getKind()))
-          .map(this::taskOf)
-          .filter(task -> SurrenderedZones.UNFINISHED.contains(task.getState()))
-          .filter(task -> stillHolds(event, task))
-          .map(
-              task ->
-                  new SurrenderedTask(
-                      zone, task, state.board().unlistedTermsOf(zone, task.getId())));
-    }
-
-    private static boolean stillHolds(Event event, TaskInfo task) {
+    private static boolean accountsFor(Event event, TaskInfo task) {
       return switch (event.getKind()) {
         case ENQUEUED -> task.getEnqueuedAtMs() == event.getAtMs(); // An id can be used again.
         case DEAD -> task.getState() == TaskState.DEAD;
         case CANCEL_REQUESTED -> task.getCancelRequested();
-        default -> true;
+        case COMPLETED, CANCELLED -> true;
+        default -> false;
       };
     }
 
-    /** It has no state if the task is forgotten. */
-    private TaskInfo taskOf(Event event) {
+    private Optional<TaskInfo> taskOf(Event event) {
       Request request =
           Request.newBuilder()
               .setZone(event.getZone())
               .setGetTask(GetTask.newBuilder().setTask(event.getTask()))
               .build();
-      return state.board().read(request, state.checkpoint().timeMillis()).getTask();
+      Reply.Builder reply = state.board().read(request, state.checkpoint().timeMillis());
+      return reply.hasTask() ? Optional.of(reply.getTask()) : Optional.empty();
     }
   }
 }

@@ -11,7 +11,7 @@ import java.util.function.BiFunction;
 import java.util.function.Consumer;
 
 /** Passes each blocked task on once, and after the blocked ones that it waits for. */
-final class InOrderOfSteps implements Consumer<SurrenderedTask> {
+public final class InOrderOfSteps implements Consumer<SurrenderedTask> {
   /** It remembers so many ids. Further tasks keep the order in which they come. */
   private static final int MOST_ORDERED = 200_000;
 
@@ -19,7 +19,7 @@ final class InOrderOfSteps implements Consumer<SurrenderedTask> {
   private final Consumer<SurrenderedTask> out;
   private final Set<List<String>> met = new HashSet<>();
 
-  InOrderOfSteps(
+  public InOrderOfSteps(
       BiFunction<String, String, SurrenderedTask> byZoneAndId, Consumer<SurrenderedTask> out) {
     this.byZoneAndId = byZoneAndId;
     this.out = out;

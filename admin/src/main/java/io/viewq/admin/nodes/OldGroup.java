@@ -3,19 +3,25 @@ package io.viewq.admin.nodes;
 import static java.util.Comparator.comparing;
 import static java.util.Objects.requireNonNullElse;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.viewq.admin.CommandException;
 import io.viewq.admin.ExitCode;
+import io.viewq.admin.text.Terminal;
 import io.viewq.api.backend.LogEnds;
 import io.viewq.cluster.topology.Fence;
 import io.viewq.cluster.topology.Majority;
+import io.viewq.cluster.topology.SplitLineage;
 import io.viewq.cluster.topology.Topology;
 import io.viewq.group.NodeId;
 import io.viewq.protocol.wire.Event;
+import io.viewq.protocol.wire.TaskInfo;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -38,33 +44,74 @@ public final class OldGroup {
    * One of its events.
    *
    * @param isSure false if the entry was not known to be stable, so that no client may have heard
+   * @param task see {@link io.viewq.state.GapPage.Change}. Release 0.5.0 gives none
    * @param isHeld whether it is the claim under which the old side ended with the task held
-   * @param unfinishedAs the task's last state there: see {@link io.viewq.state.GapPage.Change}
-   * @param line that task for {@code viewq import}, if tasks were asked for
+   * @param unfinishedAs the task's last state there, if this event accounts for that
+   * @param line that task for {@code viewq import}
    */
   public record Change(
-      Event event, boolean isSure, boolean isHeld, Optional<String> unfinishedAs, String line) {}
+      Event event,
+      boolean isSure,
+      Optional<TaskInfo> task,
+      boolean isHeld,
+      Optional<String> unfinishedAs,
+      String line) {}
 
-  /** Takes the changes, a page at a time. */
+  /** One of its unfinished tasks, with its zone, and its line for {@code viewq import}. */
+  public record Unfinished(TaskInfo task, String line) {}
+
+  /** Takes what is read, a page at a time. */
   public interface Reader {
-    void take(List<Change> page) throws IOException, InterruptedException;
+    /**
+     * Takes events.
+     *
+     * @param areTasksToFollow whether {@link #takeTasks} will get all unfinished tasks
+     */
+    void take(List<Change> page, boolean areTasksToFollow) throws IOException;
+
+    void takeTasks(List<Unfinished> page, Fence.Group old) throws IOException;
   }
 
-  private record Question(int group, long after, long from, boolean tasks) {}
+  /** Release 0.5.0 refuses the last two. */
+  @JsonInclude(JsonInclude.Include.NON_NULL)
+  private record Question(
+      int group,
+      long after,
+      long from,
+      boolean tasks,
+      @Nullable String unfinishedFrom,
+      @Nullable Boolean serving) {
+    Question(int group, long after, long from) {
+      this(group, after, from, /* tasks= */ true, null, null);
+    }
+  }
 
   private record Item(
-      byte[] event, @Nullable Boolean held, @Nullable String state, @Nullable String task) {}
+      byte[] event,
+      byte @Nullable [] info,
+      @Nullable Boolean held,
+      @Nullable String state,
+      @Nullable String task) {}
 
-  /** A node without an old replica gives one without fields. */
+  /** A node without an old replica gives one without fields, and release 0.5.0 no splits. */
   private record Page(
       @Nullable Long fence,
       String logEnd,
       Long surePosition,
       Long next,
       Boolean whole,
-      List<Item> changes) {}
+      @Nullable Integer splits,
+      List<Item> changes,
+      String nextUnfinished,
+      List<TaskItem> unfinished) {}
+
+  private record TaskItem(byte[] info, String task) {}
+
+  /** Some events of a serving group. {@code isAll} is false if there may be more. */
+  public record Count(int events, boolean isAll) {}
 
   private final Nodes nodes;
+  private final long fenceVersion;
   private final Fence.Group old;
   private final int rosterSize;
 
@@ -78,63 +125,84 @@ public final class OldGroup {
   private boolean isWhole = true;
   private Optional<Instant> firstEventAt = Optional.empty();
 
-  private OldGroup(Nodes nodes, Fence.Group old, Topology map) {
+  private OldGroup(Nodes nodes, Fence fence, Fence.Group old, Topology map) {
     this.nodes = nodes;
+    this.fenceVersion = fence.version();
     this.old = old;
     this.rosterSize = map.group(old.group()).target().size();
     this.asked =
         old.nodes().stream().filter(it -> !map.replicasOf(old.group()).contains(it)).toList();
   }
 
-  /** Asks the old nodes of all the fence's groups at once how far their logs go. */
-  public static List<OldGroup> allOf(Fence fence, Topology map, Nodes nodes)
+  /** Asks the old nodes of all those fences' groups at once how far their logs go. */
+  public static List<OldGroup> allOf(List<Fence> fences, Topology map, Nodes nodes)
       throws InterruptedException {
     Instant deadline = Instant.now().plus(STOPPING);
     while (true) {
-      List<OldGroup> groups =
-          fence.groups().stream().map(it -> new OldGroup(nodes, it, map)).toList();
+      Map<Integer, OldGroup> groups = new TreeMap<>();
+      for (Fence fence : fences) {
+        fence.groups().forEach(it -> groups.put(it.group(), new OldGroup(nodes, fence, it, map)));
+      }
       List<CompletableFuture<Boolean>> settled = new ArrayList<>();
-      groups.forEach(group -> group.asked.forEach(node -> settled.add(group.survey(node, fence))));
+      groups.values().forEach(it -> it.asked.forEach(node -> settled.add(it.survey(node))));
       if (Nodes.await(settled).stream().allMatch(it -> it) || Instant.now().isAfter(deadline)) {
-        return groups;
+        return List.copyOf(groups.values());
       }
       Thread.sleep(POLL);
     }
   }
 
-  /** Completes with false if the node may soon have more to say. */
-  private CompletableFuture<Boolean> survey(NodeId node, Fence fence) {
-    Question question = new Question(old.group(), Long.MAX_VALUE, 0, /* tasks= */ false);
+  /**
+   * Counts a group's events after a position, as far as one page goes, at a node where it serves.
+   * One that does not say may have any number.
+   */
+  public static CompletableFuture<Count> countAt(
+      NodeId node, int group, long afterPosition, Nodes nodes) {
+    Question question = new Question(group, afterPosition, 0, /* tasks= */ false, null, true);
     return nodes
-        .post(node, PATH, question, Page.class, STOPPING)
-        .handle((page, failure) -> note(node, fence, page, failure));
+        .post(node, PATH, question, Page.class, TIMEOUT)
+        .handle(
+            (page, _) ->
+                page == null || page.fence() == null
+                    ? new Count(0, /* isAll= */ false)
+                    : new Count(page.changes().size(), page.whole() && page.next() == 0));
   }
 
-  private synchronized boolean note(
-      NodeId node, Fence fence, @Nullable Page page, @Nullable Throwable failure) {
+  /** Completes with false if the node may soon have more to say. */
+  private CompletableFuture<Boolean> survey(NodeId node) {
+    return nodes
+        .post(node, PATH, new Question(old.group(), Long.MAX_VALUE, 0), Page.class, STOPPING)
+        .handle((page, failure) -> note(node, page, failure));
+  }
+
+  private synchronized boolean note(NodeId node, @Nullable Page page, @Nullable Throwable failure) {
     if (failure != null) {
       Nodes.rethrowDenial(failure);
       problems.put(node, Nodes.describe(failure));
       return !(failure.getCause() instanceof Nodes.NotReady);
-    } else if (page != null && Long.valueOf(fence.version()).equals(page.fence())) {
+    } else if (page != null && Long.valueOf(fenceVersion).equals(page.fence())) {
       replicas.put(node, page);
     }
     return true;
   }
 
-  public int number() {
-    return old.group();
-  }
-
   /** Returns the node with the newest log, if any has one. */
-  public Optional<NodeId> source() {
+  private Optional<NodeId> source() {
     return replicas.entrySet().stream()
         .max(comparing(it -> LogEnds.parse(it.getValue().logEnd())))
         .map(Map.Entry::getKey);
   }
 
-  /** Gives the reader the {@link #source}'s changes, oldest first. */
-  public void read(boolean wantsTasks, Reader reader) throws IOException, InterruptedException {
+  /** Is absent if no disk was read, or its node runs release 0.5.0. */
+  private Optional<Integer> splits() {
+    return source().map(replicas::get).map(Page::splits);
+  }
+
+  /**
+   * Gives the reader the {@link #source}'s changes, oldest first. If some have expired, it then
+   * gives it all unfinished tasks.
+   */
+  public void read(Reader reader) throws IOException {
     NodeId source = source().orElse(null);
     if (source == null) {
       return;
@@ -142,7 +210,7 @@ public final class OldGroup {
     long surePosition = replicas.values().stream().mapToLong(Page::surePosition).max().orElse(0);
     long from = 0;
     do {
-      Page page = fetch(source, new Question(old.group(), old.keptTo(), from, wantsTasks));
+      Page page = fetch(source, new Question(old.group(), old.keptTo(), from));
       List<Change> changes = new ArrayList<>();
       for (Item item : page.changes()) {
         changes.add(changeOf(item, surePosition));
@@ -153,10 +221,30 @@ public final class OldGroup {
                   changes.stream()
                       .findFirst()
                       .map(it -> Instant.ofEpochMilli(it.event().getAtMs())));
-      reader.take(changes);
       isWhole &= page.whole();
+      reader.take(changes, readsTasks());
       from = page.next();
     } while (from != 0);
+    if (readsTasks()) {
+      readTasks(source, reader);
+    }
+  }
+
+  private boolean readsTasks() {
+    return !isWhole && splits().isPresent();
+  }
+
+  private void readTasks(NodeId source, Reader reader) throws IOException {
+    String from = "";
+    do {
+      Page page = fetch(source, new Question(old.group(), 0, 0, /* tasks= */ true, from, null));
+      List<Unfinished> tasks = new ArrayList<>();
+      for (TaskItem item : page.unfinished()) {
+        tasks.add(new Unfinished(TaskInfo.parseFrom(item.info()), item.task()));
+      }
+      reader.takeTasks(tasks, old);
+      from = page.nextUnfinished();
+    } while (!from.isEmpty());
   }
 
   private static Change changeOf(Item item, long surePosition)
@@ -165,6 +253,7 @@ public final class OldGroup {
     return new Change(
         event,
         event.getPosition() <= surePosition,
+        item.info() == null ? Optional.empty() : Optional.of(TaskInfo.parseFrom(item.info())),
         Boolean.TRUE.equals(item.held()),
         Optional.ofNullable(item.state()),
         requireNonNullElse(item.task(), ""));
@@ -188,13 +277,28 @@ public final class OldGroup {
             .formatted(source, old.group(), problem));
   }
 
-  /**
-   * Says why what has been {@linkplain #read read} may lack something, if it may.
-   *
-   * @param mayNeverHaveRun whether the group was being split off, so that its parent may have its
-   *     zones
-   */
-  public Optional<String> doubt(boolean mayNeverHaveRun) {
+  /** Says why what has been {@linkplain #read read} of those groups may lack something. */
+  public static List<String> doubtsAbout(List<OldGroup> groups, Topology map) {
+    Map<Integer, Integer> splits = new HashMap<>();
+    groups.stream()
+        .filter(it -> it.source().isPresent())
+        .forEach(it -> splits.put(it.old.group(), it.splits().orElse(Integer.MAX_VALUE)));
+    Map<String, List<Integer>> byDoubt = new LinkedHashMap<>();
+    for (OldGroup group : groups) {
+      int number = group.old.group();
+      // It never ran there if an ancestor still has its zones, whose doubt is then the only one.
+      if (SplitLineage.of(map, number).sourceAmong(splits).orElse(number) == number) {
+        group
+            .doubt()
+            .ifPresent(it -> byDoubt.computeIfAbsent(it, _ -> new ArrayList<>()).add(number));
+      }
+    }
+    return byDoubt.entrySet().stream()
+        .map(it -> "in groups %s, %s".formatted(Terminal.ranges(it.getValue()), it.getKey()))
+        .toList();
+  }
+
+  private Optional<String> doubt() {
     String silent =
         String.join(
             ", ",
@@ -202,22 +306,26 @@ public final class OldGroup {
                 .map(it -> "%s: %s".formatted(it.getKey(), it.getValue()))
                 .toList());
     int unread = asked.size() - replicas.size();
-    if (replicas.isEmpty() && mayNeverHaveRun && problems.isEmpty()) {
-      return Optional.empty();
-    } else if (Majority.spare(unread, rosterSize) >= 0) {
+    if (Majority.spare(unread, rosterSize) >= 0) {
       return Optional.of(
           (replicas.isEmpty() ? "no old disk was read" : "a majority of the old disks was not read")
               + (silent.isEmpty() ? ", since their data is gone" : " (" + silent + ")"));
     }
-    return isWhole ? Optional.empty() : Optional.of(describeExpiry(old, firstEventAt));
+    return isWhole
+        ? Optional.empty()
+        : Optional.of(describeExpiry(old, firstEventAt, readsTasks()));
   }
 
-  static String describeExpiry(Fence.Group old, Optional<Instant> firstEventAt) {
-    return "the events from %s until %s have expired, so tasks that were enqueued or finished then are neither listed nor exported"
+  static String describeExpiry(
+      Fence.Group old, Optional<Instant> firstEventAt, boolean hasReadTasks) {
+    return "the events from %s until %s have expired, so %s"
         .formatted(
             old.completeAtMillis() == Fence.UNKNOWN
                 ? "position " + old.keptTo()
                 : Instant.ofEpochMilli(old.completeAtMillis()),
-            firstEventAt.map(Instant::toString).orElse("the old side stopped"));
+            firstEventAt.map(Instant::toString).orElse("the old side stopped"),
+            hasReadTasks
+                ? "tasks that were finished then are not listed, though all unfinished ones have been compared"
+                : "tasks that were enqueued or finished then are neither listed nor exported, unless you upgrade the old nodes");
   }
 }

@@ -14,9 +14,11 @@ class OldGroupTest {
     Fence.Group dated = new Fence.Group(2, 7, 0, List.of(), /* completeAtMillis= */ 60_000, 41);
     Fence.Group undated = new Fence.Group(2, 7, 0, List.of(), Fence.UNKNOWN, 41);
 
-    assertThat(OldGroup.describeExpiry(dated, Optional.of(Instant.ofEpochSecond(3_600))))
+    assertThat(
+            OldGroup.describeExpiry(
+                dated, Optional.of(Instant.ofEpochSecond(3_600)), /* hasReadTasks= */ false))
         .contains("from 1970-01-01T00:01:00Z until 1970-01-01T01:00:00Z", "nor exported");
-    assertThat(OldGroup.describeExpiry(undated, Optional.empty()))
-        .contains("from position 41 until the old side stopped");
+    assertThat(OldGroup.describeExpiry(undated, Optional.empty(), /* hasReadTasks= */ true))
+        .contains("from position 41 until the old side stopped", "have been compared");
   }
 }

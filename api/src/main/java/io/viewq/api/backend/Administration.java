@@ -45,7 +45,7 @@ public interface Administration {
    * a message for the operator if that cannot be read yet.
    */
   default CompletableFuture<Optional<OldReplica>> oldReplica(
-      int group, long afterPosition, long from) {
+      int group, OldReplica.Question question) {
     return CompletableFuture.completedFuture(Optional.empty());
   }
 

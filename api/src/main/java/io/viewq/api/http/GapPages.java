@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import com.google.protobuf.MessageLite;
 import io.viewq.api.backend.Backend;
 import io.viewq.api.backend.LogEnds;
 import io.viewq.api.backend.OldReplica;
@@ -14,6 +15,7 @@ import io.viewq.protocol.wire.Event;
 import io.viewq.state.validation.InvalidRequestException;
 import java.time.Duration;
 import java.util.Base64;
+import java.util.Locale;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;
@@ -27,6 +29,14 @@ public record GapPages(Backend backend) {
     long after;
     long from;
     boolean wantsTasks;
+    boolean isForServing;
+    Optional<String> unfinishedFrom = Optional.empty();
+
+    OldReplica.Question question() {
+      return unfinishedFrom
+          .<OldReplica.Question>map(OldReplica.UnfinishedTasks::new)
+          .orElse(new OldReplica.Events(after, from, isForServing));
+    }
   }
 
   private static final Shape<Asked> BODY =
@@ -34,7 +44,11 @@ public record GapPages(Backend backend) {
           .required("group", (asked, json) -> asked.group = json.int32())
           .required("after", (asked, json) -> asked.after = json.int64())
           .optional("from", (asked, json) -> asked.from = json.int64())
-          .optional("tasks", (asked, json) -> asked.wantsTasks = json.bool());
+          .optional("tasks", (asked, json) -> asked.wantsTasks = json.bool())
+          .optional("serving", (asked, json) -> asked.isForServing = json.bool())
+          .optional(
+              "unfinished_from",
+              (asked, json) -> asked.unfinishedFrom = Optional.of(json.string()));
 
   /** Returns an event as the HTTP API gives it, on one line. */
   public static String jsonOf(Event event) {
@@ -54,7 +68,7 @@ public record GapPages(Backend backend) {
             ? completedFuture(null)
             : TokenCheck.atDirectory(bearer.get(), backend, PATIENCE);
     return judged
-        .thenCompose(_ -> backend.administration().oldReplica(asked.group, asked.after, asked.from))
+        .thenCompose(_ -> backend.administration().oldReplica(asked.group, asked.question()))
         .thenApplyAsync(
             found -> Response.ok(json -> found.ifPresent(it -> write(json, it, asked.wantsTasks))))
         .orTimeout(PATIENCE.toMillis(), MILLISECONDS)
@@ -64,25 +78,43 @@ public record GapPages(Backend backend) {
   private static void write(JsonWriter json, OldReplica replica, boolean wantsTasks) {
     json.put("fence", replica.fence())
         .put("log_end", LogEnds.format(replica.end()))
-        .put("sure_position", replica.surePosition())
-        .put("next", replica.next())
-        .put("whole", replica.isWhole())
-        .objects("changes", replica.changes(), (out, it) -> write(out, it, wantsTasks));
+        .put("sure_position", replica.surePosition());
+    switch (replica.page()) {
+      case OldReplica.EventPage page ->
+          json.put("next", page.next())
+              .put("whole", page.isWhole())
+              .put("splits", page.splits())
+              .objects("changes", page.changes(), (out, it) -> write(out, it, wantsTasks));
+      case OldReplica.TaskPage page ->
+          json.put("next_unfinished", page.next())
+              .objects(
+                  "unfinished",
+                  page.tasks(),
+                  (out, it) -> out.put("info", base64(it.info())).put("task", it.line()));
+    }
   }
 
-  /** The event goes as the native protocol has it, so that the command prints it as any other. */
   private static void write(JsonWriter json, OldReplica.Change change, boolean wantsTasks) {
-    json.put("event", Base64.getEncoder().encodeToString(change.event().toByteArray()))
-        .putIfSet("held", change.isHeld());
+    json.put("event", base64(change.event())).putIfSet("held", change.isHeld());
+    change.task().ifPresent(it -> json.put("info", base64(it)));
     change
         .unfinished()
-        .ifPresent(it -> json.put("state", it.state()).putIf(wantsTasks, "task", it.line()));
+        .ifPresent(
+            it ->
+                json.put("state", it.info().getState().name().toLowerCase(Locale.ROOT))
+                    .putIf(wantsTasks, "task", it.line()));
+  }
+
+  /** It goes as the native protocol has it, so that the command prints it as any other. */
+  private static String base64(MessageLite message) {
+    return Base64.getEncoder().encodeToString(message.toByteArray());
   }
 
   private static Response failed(Throwable cause) {
     String message = String.valueOf(cause.getMessage());
     return switch (cause) {
       case InvalidRequestException _ -> Errors.of(ErrorCode.UNAUTHENTICATED, message);
+      case IllegalArgumentException _ -> Errors.of(ErrorCode.INVALID_REQUEST, message);
       case TimeoutException _ -> Errors.notReady("Its disk or the directory did not answer.");
       default -> Errors.notReady(message);
     };

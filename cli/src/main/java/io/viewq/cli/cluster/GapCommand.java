@@ -7,18 +7,16 @@ import io.viewq.admin.connect.DirectoryClient;
 import io.viewq.admin.nodes.Nodes;
 import io.viewq.admin.nodes.OldGroup;
 import io.viewq.admin.text.Terminal;
-import io.viewq.cli.cluster.GapList.Conflict;
+import io.viewq.cli.cluster.GapConflicts.Conflict;
 import io.viewq.cli.options.NotEmpty;
 import io.viewq.client.ViewqClient;
 import io.viewq.cluster.topology.Fence;
 import io.viewq.cluster.topology.Topology;
+import io.viewq.protocol.wire.QueueInfo;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -43,6 +41,8 @@ final class GapCommand extends DirectoryCommand {
       long stopped,
       long held,
       long missing,
+      long changed,
+      long finished,
       List<String> files,
       List<String> doubts) {}
 
@@ -53,7 +53,7 @@ final class GapCommand extends DirectoryCommand {
       names = "--export",
       paramLabel = "DIR",
       converter = NotEmpty.class,
-      description = "Write the unfinished tasks that only the old nodes have, for 'viewq import'.")
+      description = "Write the tasks that only the old nodes have, for 'viewq import'.")
   private Optional<String> exportTo;
 
   @Option(names = "--dry-run", description = "Write no files.")
@@ -63,22 +63,29 @@ final class GapCommand extends DirectoryCommand {
   void run(DirectoryClient directory) throws IOException, InterruptedException {
     Optional<GapExport> export = exportTo.map(Path::of).map(GapExport::new).filter(_ -> !dryRun);
     Topology map = MapCommands.newest(directory);
-    Fence fence = requireFence(map);
+    requireFinishedPromotion(map);
     reached.requireNoTunnel("It must ask the site's old nodes");
     Summary summary;
     try (ViewqClient client = cluster.client();
         Nodes nodes = Nodes.of(reached);
         var _ = export.orElse(null)) {
-      KeptPositions kept = KeptPositions.of(map, site, SiteQueues.of(client, map, site).queues());
+      List<QueueInfo> queues = SiteQueues.of(client, map, site).queues();
+      KeptPositions kept = KeptPositions.of(map, site, queues);
       output.printWords(
           out -> {
             kept.print(out);
             out.println();
           });
-      GapList list = new GapList(client, output, export);
-      List<OldGroup> groups = OldGroup.allOf(fence, map, nodes);
+      GapList list =
+          new GapList(
+              client,
+              output,
+              export,
+              /* mayHaveForgotten= */ queues.isEmpty()
+                  || !queues.stream().allMatch(QueueInfo::getQuarantined));
+      List<OldGroup> groups = OldGroup.allOf(KeptPositions.fencesIn(map, site), map, nodes);
       for (OldGroup group : groups) {
-        group.read(export.isPresent(), list);
+        group.read(list);
       }
       List<Path> files = export.isPresent() ? export.get().finish() : List.of();
       summary =
@@ -90,8 +97,10 @@ final class GapCommand extends DirectoryCommand {
               list.count(Conflict.STOPPED),
               list.count(Conflict.HELD),
               list.count(Conflict.MISSING),
+              list.count(Conflict.CHANGED),
+              list.count(Conflict.FINISHED),
               files.stream().map(Path::toString).toList(),
-              doubtsAbout(groups, map));
+              OldGroup.doubtsAbout(groups, map));
     }
     output.print(summary, out -> print(summary, out));
     if (!summary.doubts().isEmpty()) {
@@ -100,44 +109,28 @@ final class GapCommand extends DirectoryCommand {
     }
   }
 
-  private Fence requireFence(Topology map) {
+  private void requireFinishedPromotion(Topology map) {
     StandbyCommands.requireSite(map, site);
-    Fence fence =
-        KeptPositions.fenceIn(map, site)
-            .orElseThrow(
-                () ->
-                    new CommandException(
-                        ExitCode.REFUSED,
-                        "%s has not been promoted, or its old data has been discarded"
-                            .formatted(site)));
-    if (fence.groups().stream().anyMatch(it -> it.keptTo() == Fence.UNKNOWN)) {
+    List<Fence.Group> groups = KeptPositions.groupsIn(map, site);
+    if (groups.isEmpty()) {
+      throw new CommandException(
+          ExitCode.REFUSED,
+          "%s has not been promoted, or its old data has been discarded".formatted(site));
+    } else if (groups.stream().anyMatch(it -> it.keptTo() == Fence.UNKNOWN)) {
       throw new CommandException(
           ExitCode.UNAVAILABLE,
           "the promotion of %s is unfinished; run 'viewq standby promote %1$s --to %s' again"
               .formatted(site, map.site(site).orElseThrow().place()));
     }
-    return fence;
-  }
-
-  private static List<String> doubtsAbout(List<OldGroup> groups, Topology map) {
-    Map<String, List<Integer>> byDoubt = new LinkedHashMap<>();
-    for (OldGroup group : groups) {
-      int number = group.number();
-      boolean hasListedParent =
-          map.splitOf(number)
-              .filter(split -> groups.stream().anyMatch(it -> it.number() == split.parent()))
-              .isPresent();
-      group
-          .doubt(hasListedParent)
-          .ifPresent(it -> byDoubt.computeIfAbsent(it, _ -> new ArrayList<>()).add(number));
-    }
-    return byDoubt.entrySet().stream()
-        .map(it -> "in groups %s, %s".formatted(Terminal.ranges(it.getValue()), it.getKey()))
-        .toList();
   }
 
   private void print(Summary summary, PrintWriter out) {
-    if (summary.events() == 0) {
+    if (summary.events()
+            + summary.stopped()
+            + summary.held()
+            + summary.missing()
+            + summary.changed()
+        == 0) {
       out.println(
           summary.doubts().isEmpty()
               ? "The old nodes changed no task after those positions."
@@ -148,23 +141,26 @@ final class GapCommand extends DirectoryCommand {
         """
 
         Events after those positions: %d. Marked 'maybe', which no client may have been told of: %d.
-        conflict=completed %d  Done there, and unfinished here. Complete them before robots start, and do not cancel them: see docs/operating/losing-a-site.md.
-        conflict=stopped   %d  Cancelled or dead there, and would run here.
+        conflict=stopped   %d  Cancelled, recalled or dead there, and would run here.
+        conflict=missing   %d  Unfinished there, and not here.
+        conflict=finished  %d  Enqueued and finished there. Their ids are free here, so a repeat would be done again.
+        conflict=changed   %d  Unfinished on both sides, but changed there.
         conflict=held      %d  Held when the old side stopped. Devices may be carrying them out.
-        conflict=missing   %d  Unfinished there, and not here.%s
+        conflict=completed %d  Done there, and unfinished here. Complete them before robots start, and do not cancel them.
         Changes of queues' and locks' settings are not listed.
         """,
         summary.events(),
         summary.maybe(),
-        summary.completed(),
         summary.stopped(),
-        summary.held(),
         summary.missing(),
-        summary.files().isEmpty() && summary.missing() > 0 ? " --export DIR writes them." : "");
+        summary.finished(),
+        summary.changed(),
+        summary.held(),
+        summary.completed());
     summary.files().forEach(file -> out.println("  " + Terminal.escape(file)));
-    if (!summary.files().isEmpty()) {
-      out.println(
-          "Cancel the stopped tasks first. Then 'viewq import --reopen-cancelled' these, the blocked ones last. It refuses a task until you take its \"state\" out.");
+    if (summary.files().isEmpty() && summary.missing() + summary.finished() > 0) {
+      out.println("--export DIR writes the missing and finished tasks for 'viewq import'.");
     }
+    out.println("Mend them in that order, as docs/operating/losing-a-site.md says.");
   }
 }

@@ -3,6 +3,9 @@ package io.viewq.cli.cluster;
 import static io.viewq.admin.CommandException.usage;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 
+import io.viewq.admin.text.Json;
+import io.viewq.admin.text.Terminal;
+import io.viewq.protocol.wire.Event;
 import io.viewq.storage.disk.DurableFiles;
 import java.io.Closeable;
 import java.io.IOException;
@@ -16,14 +19,33 @@ import java.util.Map;
 import java.util.TreeMap;
 
 /**
- * Files of the tasks that only a promoted site's old side has, one for each state. Each takes its
+ * Files of the tasks that only a promoted site's old side has, one for each kind. Each takes its
  * name only when it is whole, and never that of another file, which a person may have edited.
+ * Payloads are no less private here than on the nodes.
  */
 final class GapExport implements Closeable {
+  /** Held tasks whose holders were asked to stop. */
+  static final String RECALLED = "recalled";
+
+  /** Tasks that the new side may have finished and forgotten. */
+  static final String DOUBTFUL = "doubtful";
+
+  private static final String BLOCKED = "blocked";
+  private static final String FINISHED = "finished";
+  private static final List<String> KINDS =
+      List.of(
+          "ready", "delayed", BLOCKED, "claimed", "overdue", "dead", RECALLED, DOUBTFUL, FINISHED);
+
   private static final String SUFFIX = ".jsonl";
 
+  /** Takes the id of a finished task, in a queue that no device serves. */
+  private record StandIn(
+      String zone, String queue, String id, boolean literal, Map<String, String> payload) {}
+
+  private record Draft(Path path, Writer writer) {}
+
   private final Path directory;
-  private final Map<String, Writer> byState = new TreeMap<>();
+  private final Map<String, Draft> drafts = new TreeMap<>();
 
   /** Creates nothing yet. */
   GapExport(Path directory) {
@@ -33,54 +55,87 @@ final class GapExport implements Closeable {
     }
   }
 
-  void add(String state, String line) throws IOException {
-    Writer file = byState.get(state);
-    if (file == null) {
-      // Payloads are no less private here than on the nodes.
+  /** Takes a task's state, or one of this class's kinds. */
+  void add(String kind, String line) throws IOException {
+    Draft draft = drafts.get(kind);
+    if (draft == null) {
       DurableFiles.createDirectories(
           directory,
           PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
-      file = Files.newBufferedWriter(draftOf(state));
-      byState.put(state, file);
+      Path path = newDraft(kind);
+      draft = new Draft(path, Files.newBufferedWriter(path));
+      drafts.put(kind, draft);
     }
-    file.write(line);
+    draft.writer().write(line);
+  }
+
+  /** Takes the event that completed or cancelled a task. */
+  void addFinished(Event end) throws IOException {
+    StandIn task =
+        new StandIn(
+            end.getZone(),
+            "gap-" + Terminal.word(end.getKind()),
+            end.getTask(),
+            /* literal= */ true,
+            Map.of("queue", end.getQueue()));
+    add(FINISHED, Json.MAPPER.writeValueAsString(task) + "\n");
   }
 
   /** Returns the files. */
   List<Path> finish() throws IOException {
-    for (Map.Entry<String, Writer> file : byState.entrySet()) {
-      file.getValue().close();
-      Path path = pathOf(file.getKey());
-      if (Files.exists(path) && Files.mismatch(path, draftOf(file.getKey())) >= 0) {
+    for (Draft draft : drafts.values()) {
+      draft.writer().close();
+    }
+    if (drafts.get(BLOCKED) instanceof Draft blocked) {
+      sortSteps(blocked.path());
+    }
+    for (String kind : KINDS) {
+      Path path = pathOf(kind);
+      Draft draft = drafts.get(kind);
+      if (Files.exists(path) && (draft == null || Files.mismatch(path, draft.path()) >= 0)) {
         throw usage(
-            "%s has other tasks than there are now, and was left as it is. Export to another directory"
+            "%s has other tasks than there are now, and was left as it is. Import nothing from it, and export to another directory"
                 .formatted(path));
       }
     }
     List<Path> paths = new ArrayList<>();
-    for (String state : byState.keySet()) {
-      DurableFiles.sync(draftOf(state));
-      DurableFiles.rename(draftOf(state), pathOf(state), ATOMIC_MOVE);
-      paths.add(pathOf(state));
+    for (Map.Entry<String, Draft> draft : drafts.entrySet()) {
+      DurableFiles.sync(draft.getValue().path());
+      DurableFiles.rename(draft.getValue().path(), pathOf(draft.getKey()), ATOMIC_MOVE);
+      paths.add(pathOf(draft.getKey()));
     }
     return paths;
   }
 
-  private Path pathOf(String state) {
-    return directory.resolve(state + SUFFIX);
+  private void sortSteps(Path draft) throws IOException {
+    Path sorted = newDraft(BLOCKED);
+    try {
+      StepLines.sort(draft, sorted);
+      DurableFiles.rename(sorted, draft, ATOMIC_MOVE);
+    } finally {
+      Files.deleteIfExists(sorted);
+    }
   }
 
-  private Path draftOf(String state) {
-    return directory.resolve("." + state + SUFFIX + ".draft");
+  private Path pathOf(String kind) {
+    return directory.resolve(kind + SUFFIX);
+  }
+
+  private Path newDraft(String kind) throws IOException {
+    return Files.createTempFile(
+        directory,
+        "." + kind + SUFFIX + ".",
+        ".draft",
+        PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
   }
 
   @Override
   public void close() throws IOException {
-    for (Map.Entry<String, Writer> file : byState.entrySet()) {
+    for (Draft draft : drafts.values()) {
       try {
-        file.getValue().close();
+        draft.writer().close();
       } finally {
-        Files.deleteIfExists(draftOf(file.getKey()));
+        Files.deleteIfExists(draft.path());
       }
     }
   }

@@ -1,6 +1,5 @@
 package io.viewq.cli.cluster;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
@@ -8,16 +7,19 @@ import com.fasterxml.jackson.annotation.JsonRawValue;
 import io.viewq.admin.CommandException;
 import io.viewq.admin.ExitCode;
 import io.viewq.admin.nodes.OldGroup;
+import io.viewq.admin.text.Json;
 import io.viewq.admin.text.Terminal;
 import io.viewq.api.http.GapPages;
+import io.viewq.cli.cluster.GapConflicts.Conflict;
 import io.viewq.cli.text.Output;
 import io.viewq.cli.zone.EventText;
 import io.viewq.client.ViewqClient;
 import io.viewq.client.ViewqException;
+import io.viewq.cluster.topology.Fence;
 import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.protocol.wire.Event;
 import io.viewq.protocol.wire.TaskInfo;
-import io.viewq.protocol.wire.TaskState;
+import io.viewq.state.tasks.TaskIds;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.EnumMap;
@@ -30,41 +32,45 @@ import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Prints the old side's events beside each task's present state, and counts what needs a person.
+ * Prints what the old side did beside each task's present state, and counts and exports what needs
+ * a person.
  */
 final class GapList implements OldGroup.Reader {
   private static final Duration TIMEOUT = Duration.ofSeconds(30);
 
-  /** How the two sides disagree about an event's task. */
-  enum Conflict {
-    /** It was completed there, and is unfinished here. */
-    COMPLETED,
-    /** It was cancelled, asked to stop or given up as dead there, and would run here. */
-    STOPPED,
-    /** A device held it when the old side stopped. */
-    HELD,
-    /** It is unfinished there, and unknown here, or only an earlier one with its id is. */
-    MISSING
-  }
-
-  /** What {@code --json} prints of an event. */
+  /**
+   * What {@code --json} prints of an event, or of a task that has a conflict and perhaps no events.
+   *
+   * @param there see {@link GapConflicts#differencesFrom}
+   */
+  @JsonInclude(JsonInclude.Include.NON_EMPTY)
   private record Line(
-      @JsonRawValue String event,
+      @JsonRawValue @Nullable String event,
+      String zone,
+      String task,
       boolean maybe,
       String now,
-      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String conflict) {}
+      String conflict,
+      Map<String, Object> there) {}
 
   private final ViewqClient client;
   private final Output output;
   private final Optional<GapExport> export;
+  private final boolean mayHaveForgotten;
   private final Map<Conflict, Long> conflicts = new EnumMap<>(Conflict.class);
+
+  /** The present tasks that one page is about, by zone and id. */
+  private final Map<List<String>, CompletableFuture<TaskInfo>> asked = new HashMap<>();
+
   private long events;
   private long unsure;
 
-  GapList(ViewqClient client, Output output, Optional<GapExport> export) {
+  /** {@code mayHaveForgotten} is false if the new side has given out no task yet. */
+  GapList(ViewqClient client, Output output, Optional<GapExport> export, boolean mayHaveForgotten) {
     this.client = client;
     this.output = output;
     this.export = export;
+    this.mayHaveForgotten = mayHaveForgotten;
   }
 
   long events() {
@@ -80,73 +86,165 @@ final class GapList implements OldGroup.Reader {
   }
 
   @Override
-  public void take(List<OldGroup.Change> page) throws IOException {
-    Map<List<String>, CompletableFuture<TaskInfo>> asked = new HashMap<>();
+  public void take(List<OldGroup.Change> page, boolean areTasksToFollow) throws IOException {
+    asked.clear();
+    page.forEach(it -> askAhead(it.event().getZone(), it.event().getTask(), it.line()));
     for (OldGroup.Change change : page) {
       Event event = change.event();
-      var _ =
-          asked.computeIfAbsent(
-              List.of(event.getZone(), event.getTask()),
-              _ -> client.zone(event.getZone()).task(event.getTask()).deadline(TIMEOUT).start());
-    }
-    for (OldGroup.Change change : page) {
-      Event event = change.event();
-      take(change, await(requireNonNull(asked.get(List.of(event.getZone(), event.getTask())))));
+      GapConflicts sides = sidesOf(event.getZone(), event.getTask());
+      Optional<Conflict> conflict =
+          sides
+              .causedBy(change)
+              .filter(_ -> !areTasksToFollow || GapConflicts.endsTask(event))
+              .filter(
+                  it ->
+                      it != Conflict.MISSING
+                          || !isRepliedAgain(
+                              event.getZone(), event.getTask(), change.line(), event.getAtMs()));
+      events++;
+      unsure += change.isSure() ? 0 : 1;
+      conflict.ifPresent(this::note);
+      if (export.isPresent() && conflict.equals(Optional.of(Conflict.MISSING))) {
+        export
+            .get()
+            .add(
+                change.task().map(GapList::fileOf).or(change::unfinishedAs).orElseThrow(),
+                change.line());
+      } else if (export.isPresent() && conflict.equals(Optional.of(Conflict.FINISHED))) {
+        export.get().addFinished(event);
+      }
+      Line line =
+          lineOf(
+              event,
+              event.getZone(),
+              event.getTask(),
+              !change.isSure(),
+              sides,
+              conflict,
+              change.task());
+      print(line, EventText.lineOf(event));
     }
   }
 
-  private void take(OldGroup.Change change, Optional<TaskInfo> now) throws IOException {
-    Conflict conflict = conflictOf(change, now);
-    events++;
-    unsure += change.isSure() ? 0 : 1;
-    if (conflict != null) {
-      conflicts.merge(conflict, 1L, Long::sum);
+  @Override
+  public void takeTasks(List<OldGroup.Unfinished> page, Fence.Group old) throws IOException {
+    asked.clear();
+    page.forEach(it -> askAhead(it.task().getZone(), it.task().getId(), it.line()));
+    for (OldGroup.Unfinished unfinished : page) {
+      TaskInfo task = unfinished.task();
+      GapConflicts sides = sidesOf(task.getZone(), task.getId());
+      if (sides.here().isEmpty()
+          && isRepliedAgain(
+              task.getZone(), task.getId(), unfinished.line(), task.getEnqueuedAtMs())) {
+        continue;
+      }
+      // The standby had such a task, as far as the clocks tell, so it was probably done here.
+      boolean isDoubtful =
+          mayHaveForgotten
+              && sides.here().isEmpty()
+              && task.getEnqueuedAtMs() < old.completeAtMillis();
+      for (Conflict conflict : sides.with(task)) {
+        note(conflict);
+        if (export.isPresent() && conflict == Conflict.MISSING) {
+          export.get().add(isDoubtful ? GapExport.DOUBTFUL : fileOf(task), unfinished.line());
+        }
+        print(
+            lineOf(
+                null,
+                task.getZone(),
+                task.getId(),
+                isDoubtful,
+                sides,
+                Optional.of(conflict),
+                Optional.of(task)),
+            Terminal.escape(
+                String.join(
+                    "  ",
+                    task.getZone(),
+                    task.getQueue(),
+                    task.getId(),
+                    "was=" + Terminal.word(task.getState()))));
+      }
     }
-    if (conflict == Conflict.MISSING && export.isPresent()) {
-      export.get().add(change.unfinishedAs().orElseThrow(), change.line());
-    }
-    String state = now.map(task -> Terminal.word(task.getState())).orElse("unknown");
-    String word = conflict == null ? null : Terminal.word(conflict);
+  }
+
+  private void note(Conflict conflict) {
+    conflicts.merge(conflict, 1L, Long::sum);
+  }
+
+  private static String fileOf(TaskInfo there) {
+    return there.getCancelRequested() ? GapExport.RECALLED : Terminal.word(there.getState());
+  }
+
+  private static Line lineOf(
+      @Nullable Event event,
+      String zone,
+      String task,
+      boolean isUnsure,
+      GapConflicts sides,
+      Optional<Conflict> conflict,
+      Optional<TaskInfo> there) {
+    return new Line(
+        event == null ? null : GapPages.jsonOf(event),
+        zone,
+        task,
+        isUnsure,
+        sides.here().map(it -> Terminal.word(it.getState())).orElse("unknown"),
+        conflict.map(Terminal::word).orElse(""),
+        there
+            .filter(_ -> conflict.equals(Optional.of(Conflict.CHANGED)))
+            .map(sides::differencesFrom)
+            .orElse(Map.of()));
+  }
+
+  private void print(Line line, String subject) {
     output.printPart(
-        () -> new Line(GapPages.jsonOf(change.event()), !change.isSure(), state, word),
+        () -> line,
         out ->
             out.println(
-                "%s  now=%s%s%s"
+                "%s  now=%s%s%s%s"
                     .formatted(
-                        EventText.lineOf(change.event()),
-                        state,
-                        word == null ? "" : "  conflict=" + word,
-                        change.isSure() ? "" : "  maybe")));
+                        subject,
+                        line.now(),
+                        line.conflict().isEmpty() ? "" : "  conflict=" + line.conflict(),
+                        line.there().isEmpty()
+                            ? ""
+                            : "  there="
+                                + Terminal.escapeInJson(
+                                    Json.MAPPER.writeValueAsString(line.there())),
+                        line.maybe() ? "  maybe" : "")));
   }
 
-  private static @Nullable Conflict conflictOf(OldGroup.Change change, Optional<TaskInfo> now) {
-    Event event = change.event();
-    boolean isUnfinishedThere = change.unfinishedAs().isPresent();
-    boolean isLaterHere = now.filter(it -> it.getEnqueuedAtMs() >= event.getAtMs()).isPresent();
-    Optional<TaskInfo> open = now.filter(task -> !isFinished(task.getState()));
-    // Both sides may have gone on to another task with that id.
-    boolean isOpenHere = open.isPresent() && !(isUnfinishedThere && isLaterHere);
-    boolean wouldRun =
-        open.filter(it -> it.getState() != TaskState.DEAD && !it.getCancelRequested()).isPresent();
-    return switch (event.getKind()) {
-      case ENQUEUED -> isUnfinishedThere && !isLaterHere ? Conflict.MISSING : null;
-      case COMPLETED -> isOpenHere ? Conflict.COMPLETED : null;
-      case CANCELLED -> isOpenHere ? Conflict.STOPPED : null;
-      case DEAD, CANCEL_REQUESTED -> isUnfinishedThere && wouldRun ? Conflict.STOPPED : null;
-      default -> change.isHeld() ? Conflict.HELD : null;
-    };
+  /** Whether it is a reply whose producer will hear from the task here, and must not twice. */
+  private boolean isRepliedAgain(String zone, String id, String line, long repliedAtMillis) {
+    return answeredBy(id, line)
+        .filter(task -> sidesOf(zone, task).repliesAgain(repliedAtMillis))
+        .isPresent();
   }
 
-  private static boolean isFinished(TaskState state) {
-    return state == TaskState.COMPLETED || state == TaskState.CANCELLED;
+  /** Returns the id of the task whose outcome this one tells, if it is a reply. */
+  private static Optional<String> answeredBy(String id, String line) {
+    return TaskIds.isOfReply(id) && !line.isEmpty()
+        ? Json.MAPPER.readTree(line).at("/payload/task").stringValueOpt()
+        : Optional.empty();
   }
 
-  private static Optional<TaskInfo> await(CompletableFuture<TaskInfo> task) {
+  private void askAhead(String zone, String id, String line) {
+    var _ = ask(zone, id);
+    var _ = answeredBy(id, line).map(it -> ask(zone, it));
+  }
+
+  private CompletableFuture<TaskInfo> ask(String zone, String id) {
+    return asked.computeIfAbsent(
+        List.of(zone, id), _ -> client.zone(zone).task(id).deadline(TIMEOUT).start());
+  }
+
+  private GapConflicts sidesOf(String zone, String id) {
     try {
-      return Optional.of(task.join());
+      return new GapConflicts(Optional.of(ask(zone, id).join()));
     } catch (CompletionException e) {
       if (e.getCause() instanceof ViewqException it && it.code() == ErrorCode.TASK_NOT_FOUND) {
-        return Optional.empty();
+        return new GapConflicts(Optional.empty());
       }
       throw new CommandException(
           ExitCode.UNAVAILABLE,

@@ -36,6 +36,26 @@ record KeptPositions(
     return Fences.of(map, site).reversed().stream().filter(Fence::keepsData).findFirst();
   }
 
+  /**
+   * Returns that fence and those just before it that have the same place, oldest first. A promotion
+   * that is repeated makes another if it finds more groups waiting.
+   */
+  static List<Fence> fencesIn(Topology map, String site) {
+    String place = fenceIn(map, site).map(Fence::place).orElse("");
+    return Fences.of(map, site).reversed().stream()
+        .filter(Fence::keepsData)
+        .takeWhile(it -> it.place().equals(place))
+        .toList()
+        .reversed();
+  }
+
+  /** Returns their groups, each as the last of them has it. */
+  static List<Fence.Group> groupsIn(Topology map, String site) {
+    Map<Integer, Fence.Group> groups = new TreeMap<>();
+    fencesIn(map, site).forEach(fence -> fence.groups().forEach(it -> groups.put(it.group(), it)));
+    return List.copyOf(groups.values());
+  }
+
   /** {@code queues} gives the zones, and may have those of other groups too. */
   static KeptPositions of(Topology map, String site, List<QueueInfo> queues) {
     Fence fence = fenceIn(map, site).orElseThrow();
@@ -44,7 +64,7 @@ record KeptPositions(
         map.site(site).orElseThrow().place(),
         fence.place(),
         Fences.isUnfenced(map, site) ? Fence.State.UNFENCED : fence.state(),
-        fence.groups().stream()
+        groupsIn(map, site).stream()
             .map(
                 it ->
                     new Group(
@@ -73,7 +93,7 @@ record KeptPositions(
     for (Group group : groups) {
       String position = Objects.toString(group.keptToPosition(), "");
       Long millis = group.completeAtMs();
-      String time = millis == null ? "" : Instant.ofEpochMilli(millis).toString();
+      String time = millis == null ? "unknown" : Instant.ofEpochMilli(millis).toString();
       (group.held().isEmpty() ? Map.of("", 0L) : group.held())
           .forEach((zone, held) -> table.row(zone, group.group(), position, time, held));
     }

@@ -41,10 +41,12 @@ final class ImportLines {
     if (task.terms().hasReplyTo()) {
       line.put("reply_to", task.terms().getReplyTo());
     }
+    if (info.getState() == TaskState.BLOCKED || info.getState() == TaskState.DELAYED) {
+      line.put("delay_ms", task.terms().getDelayMs());
+    }
     if (info.getState() == TaskState.BLOCKED) {
       ArrayNode after = line.putArray("after");
       info.getWaitingForList().forEach(id -> after.add(asGivenId(id)));
-      line.put("delay_ms", task.terms().getDelayMs());
       if (info.getOnCancelled() == OnCancelled.CONTINUE) {
         line.put("on_cancelled", "continue");
       }

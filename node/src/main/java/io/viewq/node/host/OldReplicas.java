@@ -2,17 +2,22 @@ package io.viewq.node.host;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.viewq.api.backend.OldReplica;
 import io.viewq.group.copy.Fenced;
 import io.viewq.group.log.Mark;
+import io.viewq.service.Dispatcher;
 import io.viewq.state.GapPage;
+import io.viewq.state.UnfinishedPage;
 import io.viewq.state.zones.SurrenderedTask;
-import java.util.Locale;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
-/** Reads the replicas that a promotion has fenced, for {@code viewq standby gap}. */
+/**
+ * Reads the replicas that a promotion has fenced, for {@code viewq standby gap}, and those that an
+ * undoing is about to fence.
+ */
 public final class OldReplicas {
   private final HostContext node;
   private final RunningReplicas running;
@@ -26,13 +31,31 @@ public final class OldReplicas {
    * Returns nothing if this node has none of that group. It fails with a message for the operator
    * if that cannot be read yet. For any thread.
    */
-  public CompletableFuture<Optional<OldReplica>> read(int group, long afterPosition, long from) {
+  public CompletableFuture<Optional<OldReplica>> read(int group, OldReplica.Question question) {
     return completedFuture(group)
-        .thenComposeAsync(_ -> readNow(group, afterPosition, from), node.threads().ordering());
+        .thenComposeAsync(
+            _ ->
+                question instanceof OldReplica.Events events && events.isForServing()
+                    ? readServing(group, question)
+                    : readFenced(group, question),
+            node.threads().ordering());
   }
 
-  private CompletableFuture<Optional<OldReplica>> readNow(
-      int group, long afterPosition, long from) {
+  private CompletableFuture<Optional<OldReplica>> readServing(
+      int group, OldReplica.Question question) {
+    HostedGroup hosted = running.group(group);
+    if (hosted == null || !hosted.replica().peek().status().serving()) {
+      return completedFuture(Optional.empty());
+    }
+    long position = hosted.replica().peek().delivered().position();
+    Mark end = Mark.of(hosted.replica().peek().delivered());
+    return HostedState.of(hosted)
+        .ask(dispatcher -> answer(question, dispatcher))
+        .thenApply(page -> Optional.of(new OldReplica(/* fence= */ 0, end, position, page)));
+  }
+
+  private CompletableFuture<Optional<OldReplica>> readFenced(
+      int group, OldReplica.Question question) {
     HostedCopy hosted = running.copies().copy(group);
     if (hosted == null ? !running.isReserved(group) : !hosted.copy().isFenced()) {
       return completedFuture(Optional.empty());
@@ -46,28 +69,49 @@ public final class OldReplicas {
     Fenced fenced = hosted.copy().fenced().get();
     Mark end = hosted.copy().end();
     return hosted
-        .ask(dispatcher -> completedFuture(dispatcher.gap(afterPosition, from)))
-        .thenApply(page -> Optional.of(describe(fenced, end, page)));
+        .ask(dispatcher -> answer(question, dispatcher))
+        .thenApply(
+            page ->
+                Optional.of(new OldReplica(fenced.version(), end, fenced.surePosition(), page)));
   }
 
-  private static OldReplica describe(Fenced fenced, Mark end, GapPage page) {
-    return new OldReplica(
-        fenced.version(),
-        end,
-        fenced.surePosition(),
+  private static CompletableFuture<OldReplica.Page> answer(
+      OldReplica.Question question, Dispatcher dispatcher) {
+    return switch (question) {
+      case OldReplica.Events events ->
+          completedFuture(describe(dispatcher.gap(events.afterPosition(), events.from())));
+      case OldReplica.UnfinishedTasks(String from) ->
+          dispatcher
+              .unfinished(from)
+              .map(page -> completedFuture(describe(page)))
+              .orElseGet(() -> failedFuture(new IllegalArgumentException("No page begins there.")));
+    };
+  }
+
+  private static OldReplica.Page describe(GapPage page) {
+    return new OldReplica.EventPage(
         page.changes().stream()
             .map(
                 it ->
                     new OldReplica.Change(
-                        it.event(), it.isHeld(), it.unfinished().map(OldReplicas::describe)))
+                        it.event(),
+                        it.task(),
+                        it.isHeld(),
+                        it.unfinished().map(OldReplicas::describe)))
             .toList(),
         page.next(),
-        page.isWhole());
+        page.isWhole(),
+        page.splits());
+  }
+
+  private static OldReplica.Page describe(UnfinishedPage page) {
+    return new OldReplica.TaskPage(
+        page.tasks().stream().map(OldReplicas::describe).toList(), page.next());
   }
 
   private static OldReplica.Unfinished describe(SurrenderedTask task) {
     return new OldReplica.Unfinished(
-        task.info().getState().name().toLowerCase(Locale.ROOT),
+        task.info().toBuilder().clearPayload().setZone(task.zone()).build(),
         new String(ImportLines.of(task), UTF_8));
   }
 }

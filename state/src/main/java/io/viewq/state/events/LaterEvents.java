@@ -27,18 +27,23 @@ public record LaterEvents(EventLog log, LargeResults largeResults) {
     return 0;
   }
 
-  /** Whether no event after that position can have been dropped. */
+  /**
+   * Whether no event after that position can have been dropped. A block goes only once all its
+   * events have expired, so it usually still shows the last one that has.
+   */
   public boolean hasAllAfter(long position) {
     if (log.first() == EventLog.FIRST) {
       return true;
-    } else if (log.first() == log.end()) {
+    }
+    long witness = log.first() % Block.SLOTS == 0 ? log.first() : log.first() - 1;
+    if (witness == log.end()) {
       return false;
     }
-    BlockReader oldest = log.blockOf(log.first());
-    while (oldest.number() < log.first()) {
-      Invariant.check(oldest.next(), "the oldest event is not in its block");
+    BlockReader block = log.blockOf(witness);
+    while (block.number() < witness) {
+      Invariant.check(block.next(), "the oldest event is not in its block");
     }
-    return oldest.position() <= position;
+    return block.position() <= position;
   }
 
   /** Returns the last block that begins no later than the position, or else the first. */

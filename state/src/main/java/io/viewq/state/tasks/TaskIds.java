@@ -7,7 +7,7 @@ import java.util.Set;
 import java.util.function.Predicate;
 
 /** Makes up ids for tasks that come without one. A ticket in each keeps them apart. */
-final class TaskIds {
+public final class TaskIds {
   private static final String MADE_UP = "vq-";
   private static final byte[] MADE_UP_BYTES = MADE_UP.getBytes(UTF_8);
 
@@ -22,8 +22,13 @@ final class TaskIds {
     return REPLY + Long.toString(ledger.nextTicket(), Character.MAX_RADIX);
   }
 
-  static boolean isOfReply(String id) {
+  public static boolean isOfReply(String id) {
     return id.startsWith(REPLY);
+  }
+
+  /** Whether a producer has chosen the id, and so may send it again. */
+  public static boolean isGiven(String id) {
+    return !isOfReply(id) && !id.startsWith(MADE_UP);
   }
 
   /**

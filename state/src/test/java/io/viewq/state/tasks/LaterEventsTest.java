@@ -51,6 +51,17 @@ class LaterEventsTest {
     assertThat(board.board.laterEvents().hasAllAfter(0)).isFalse();
   }
 
+  @Test
+  void eventsThatExpiredUpToAPositionLeaveNoDoubtAboutLaterOnes() {
+    enqueue(300);
+    board.pass(2 * KEEP_MILLIS);
+    assertThat(board.board.laterEvents().hasAllAfter(position)).isTrue();
+    assertThat(board.board.laterEvents().hasAllAfter(position - 1)).isFalse();
+
+    enqueue(1);
+    assertThat(board.board.laterEvents().hasAllAfter(position - 1)).isTrue();
+  }
+
   private void enqueue(int tasks) {
     board.board.notePosition(++position);
     board.enqueue(
