@@ -1,5 +1,6 @@
 package io.viewq.group;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 
@@ -37,6 +38,21 @@ public record Checkpoint(
   /** Returns group time plus {@link View#downtimeMillis}: the clock for forgetting things. */
   public long elapsedMillis() {
     return timeMillis + (views.isEmpty() ? 0 : views.getLast().view().downtimeMillis());
+  }
+
+  /** Returns the next checkpoint, after an entry of so many messages. */
+  public Checkpoint afterMessages(int count, long atMillis, long nextDigest) {
+    return new Checkpoint(index + 1, position + count, atMillis, nextDigest, views);
+  }
+
+  /** Returns the next checkpoint, after that view. */
+  public Checkpoint afterView(View view, long atPosition, long atMillis, long nextDigest) {
+    long previousId = view().map(View::id).orElse(0L);
+    Invariant.check(view.id() == previousId + 1, "%s follows view %s", view, previousId);
+    List<DeliveredView> all = new ArrayList<>(views);
+    all.add(new DeliveredView(view, atPosition, nextDigest));
+    List<DeliveredView> kept = all.subList(Math.max(0, all.size() - VIEWS_KEPT), all.size());
+    return new Checkpoint(index + 1, atPosition, atMillis, nextDigest, kept);
   }
 
   /** Returns this checkpoint in a versioned format. */

@@ -30,7 +30,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <ol start="2">
  *   <li><b>Wedge.</b> Every replica syncs a promise and reports its log.
- *   <li><b>Cut.</b> {@link FlushRules} picks the log to adopt, and the candidate fetches it.
+ *   <li><b>Cut.</b> {@link FlushRules} picks the log to adopt, and the candidate fetches it. A
+ *       recovery ends that at the last entry known to be stable, and has the rest set aside.
  *   <li><b>Install.</b> The candidate appends the view and becomes its sequencer.
  * </ol>
  *
@@ -169,10 +170,11 @@ public final class Flush {
       cut = decide();
     }
     if (cut != null) {
-      if (log.outline().holds(cut.log().end())) {
+      if (!log.outline().holds(cut.log().end())) {
+        fetch(cut);
+      } else if (hasSetAsideWhatIsLeftOut(cut)) {
         return install(cut);
       }
-      fetch(cut);
     }
     if (local.awake().now() >= resendAt) {
       sendWedge();
@@ -293,12 +295,29 @@ public final class Flush {
     }
   }
 
+  private boolean hasSetAsideWhatIsLeftOut(Cut cut) {
+    if (cut.keptIndex() == cut.log().last()) {
+      return true;
+    }
+    log.stabilize(cut.keptIndex());
+    if (local.outranked().mayLeaveOutTail()) {
+      return true;
+    }
+    if (!local.outranked().hasFailedLately()) {
+      sinceProgress.restart(); // A deep backlog takes long to copy.
+    }
+    return false;
+  }
+
   // Step 4: install.
 
   private Sequencer install(Cut cut) {
     Invariant.check(log.last() == cut.log().last(), "the log goes on after %s", cut);
     long downtimeMillis =
         local.groupClock().carryOver(epoch, log, answers.values(), cut.lineup().majority());
+    if (cut.keptIndex() < log.last()) {
+      log.dropUnstable();
+    }
     NavigableMap<NodeId, ReplicaReport> reports = reports();
     View view = nextView(cut, reports, downtimeMillis);
     return new Sequencer(local, view, cut.widerQuorum(), reports);

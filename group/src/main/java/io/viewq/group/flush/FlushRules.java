@@ -41,6 +41,7 @@ public final class FlushRules {
    *
    * @param holder the replica whose log is adopted
    * @param counted the replicas that the new view admits; the candidate must be one of them
+   * @param keptIndex the view follows this entry. Only a recovery may leave later ones out
    */
   public record Cut(
       Cause cause,
@@ -48,8 +49,20 @@ public final class FlushRules {
       LogOutline log,
       Lineup lineup,
       List<NodeId> counted,
-      WiderFlushQuorum widerQuorum)
+      WiderFlushQuorum widerQuorum,
+      long keptIndex)
       implements Verdict {
+    /** Keeps the whole log. */
+    Cut(
+        Cause cause,
+        NodeId holder,
+        LogOutline log,
+        Lineup lineup,
+        List<NodeId> counted,
+        WiderFlushQuorum widerQuorum) {
+      this(cause, holder, log, lineup, counted, widerQuorum, log.last());
+    }
+
     /** Whether it counts replicas that are not voters, and so must ask twice. */
     boolean isWide() {
       return cause != Cause.FAILOVER;
@@ -194,8 +207,14 @@ public final class FlushRules {
       return Optional.of(new Wait(lineup, "the replica whose log the recovery is to go on from"));
     }
     WiderFlushQuorum widerQuorum = new WiderFlushQuorum(present, lineup.majority());
+    // An epoch that decided the log's last entries otherwise would show on one of a majority's
+    // disks. With fewer, each entry that is not known to be stable may have been acknowledged, or
+    // been reported as aborted. Only leaving it out makes no answer wrong.
+    boolean isTailInDoubt = !hasMostDisks || lacksStableEntry(log) || isOutdated(log);
+    long keptIndex = isTailInDoubt ? knownStable(log) : log.last();
     return consent.covers(log)
-        ? Optional.of(new Cut(Cause.RECOVERED, holder, log, lineup, present, widerQuorum))
+        ? Optional.of(
+            new Cut(Cause.RECOVERED, holder, log, lineup, present, widerQuorum, keptIndex))
         : Optional.empty();
   }
 

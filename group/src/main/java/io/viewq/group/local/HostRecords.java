@@ -64,4 +64,12 @@ public interface HostRecords {
    * @param undelivered the log's entries after the snapshot's checkpoint
    */
   CompletableFuture<Void> setAside(Snapshot state, List<byte[]> undelivered);
+
+  /**
+   * Like {@link #setAside}, for a recovery that this replica leads, and that goes on from the
+   * snapshot. Clients may have been told of the entries, so a person should hear what they did.
+   */
+  default CompletableFuture<Void> leaveOut(Snapshot state, List<byte[]> entries) {
+    return setAside(state, entries);
+  }
 }

@@ -33,7 +33,11 @@ public final class Outranked {
   /** The last operation that has been set aside. */
   private Mark copied = Mark.ORIGIN;
 
+  /** The same, of the copies that were made for this replica's own recovery. */
+  private Mark leftOut = Mark.ORIGIN;
+
   private boolean isWanted;
+  private boolean isWantedForRecovery;
   private boolean isCopying;
   private long restingUntil = Long.MIN_VALUE;
 
@@ -54,6 +58,18 @@ public final class Outranked {
     return !isAtRisk()
         || log.firstConflict(previous, entries) > log.outline().lastOperation().index()
         || refuse();
+  }
+
+  /** Whether this replica's recovery may go on without the entries that are not stable. */
+  public boolean mayLeaveOutTail() {
+    Mark last = log.outline().lastOperation();
+    isWantedForRecovery = last.index() > log.stable() && !last.equals(leftOut);
+    return !isWantedForRecovery || refuse();
+  }
+
+  /** Whether the last copy has failed, and the next is not yet due. */
+  public boolean hasFailedLately() {
+    return awake.now() < restingUntil;
   }
 
   /** Whether a snapshot may replace the log and the state. */
@@ -92,24 +108,26 @@ public final class Outranked {
 
   private boolean refuse() {
     isWanted = true;
-
     return false;
   }
 
   /** Makes the copy, once all that is stable has been delivered. The rest is still in memory. */
   public void step(Application application, Checkpoint delivered) {
-    if (!isWanted || isCopying || awake.now() < restingUntil || delivered.index() < log.stable()) {
+    if (!isWanted || isCopying || hasFailedLately() || delivered.index() < log.stable()) {
       return;
     }
     isCopying = true;
     Mark last = log.outline().lastOperation();
     List<byte[]> undelivered = log.unstable().stream().map(Entry::bytes).toList();
+    boolean isForRecovery = isWantedForRecovery;
+    isWantedForRecovery = false;
     environment.await(
-        application.snapshot().thenCompose(frozen -> setAside(frozen, undelivered)),
+        application.snapshot().thenCompose(frozen -> setAside(frozen, undelivered, isForRecovery)),
         _ -> {
           isCopying = false;
           isWanted = false;
           copied = last;
+          leftOut = isForRecovery ? last : leftOut;
         },
         _ -> {
           isCopying = false;
@@ -117,10 +135,12 @@ public final class Outranked {
         });
   }
 
-  private CompletableFuture<Void> setAside(Snapshot frozen, List<byte[]> undelivered) {
-    return environment
-        .records()
-        .setAside(frozen, undelivered)
-        .whenComplete((_, _) -> frozen.close());
+  private CompletableFuture<Void> setAside(Snapshot frozen, List<byte[]> undelivered, boolean isForRecovery) {
+    HostRecords records = environment.records();
+    CompletableFuture<Void> copy =
+        isForRecovery
+            ? records.leaveOut(frozen, undelivered)
+            : records.setAside(frozen, undelivered);
+    return copy.whenComplete((_, _) -> frozen.close());
   }
 }

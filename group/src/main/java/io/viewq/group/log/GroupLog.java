@@ -282,6 +282,11 @@ public final class GroupLog {
     return Long.MAX_VALUE;
   }
 
+  /** Discards the entries that are not known to be stable. The next append does so on disk. */
+  public void dropUnstable() {
+    truncateFrom(stable + 1);
+  }
+
   private void truncateFrom(long index) {
     while (last() >= index) {
       undeliveredBytes -= tail.removeLast().size();

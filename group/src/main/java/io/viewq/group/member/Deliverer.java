@@ -3,7 +3,6 @@ package io.viewq.group.member;
 import io.viewq.group.Application;
 import io.viewq.group.AwakeClock;
 import io.viewq.group.Checkpoint;
-import io.viewq.group.Checkpoint.DeliveredView;
 import io.viewq.group.Delivery;
 import io.viewq.group.Invariant;
 import io.viewq.group.MemoryPool;
@@ -16,7 +15,6 @@ import io.viewq.group.log.GroupLog;
 import io.viewq.group.log.Mark;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.function.Predicate;
@@ -156,14 +154,12 @@ public final class Deliverer {
     switch (entry) {
       case Entry.Messages(_, Bundle bundle, _) -> {
         List<ByteBuffer> messages = bundle.messages();
-        long position = delivered.position() + messages.size();
-        delivered = new Checkpoint(index, position, timeMillis, digest, delivered.views());
+        delivered = delivered.afterMessages(messages.size(), timeMillis, digest);
         application.deliver(new Delivery(bundle.node(), isOwn.test(bundle), messages, delivered));
       }
       case Entry.ViewChange(_, View view, _) -> {
         long position = index == 1 ? firstPosition : delivered.position() + 1;
-        List<DeliveredView> views = viewsWith(new DeliveredView(view, position, digest));
-        delivered = new Checkpoint(index, position, timeMillis, digest, views);
+        delivered = delivered.afterView(view, position, timeMillis, digest);
         application.viewChanged(view, delivered);
       }
     }
@@ -175,14 +171,6 @@ public final class Deliverer {
     // Both steps are one-to-one, so once two replicas' digests differ they stay different.
     long mixed = (delivered.digest() + checksum.getValue()) * 0x9E3779B97F4A7C15L;
     return mixed ^ (mixed >>> 29);
-  }
-
-  private List<DeliveredView> viewsWith(DeliveredView next) {
-    long previousId = delivered.view().map(View::id).orElse(0L);
-    Invariant.check(next.view().id() == previousId + 1, "%s follows view %s", next, previousId);
-    List<DeliveredView> views = new ArrayList<>(delivered.views());
-    views.add(next);
-    return views.subList(Math.max(0, views.size() - Checkpoint.VIEWS_KEPT), views.size());
   }
 
   public void applied(Checkpoint checkpoint) {

@@ -79,9 +79,9 @@ public final class Replica implements Group {
   private final StatusReporter reporter;
   private final QuietWatch quiet;
   private final CatchUp catchUp;
+  private final StableNotes stableNotes;
 
   private CompletableFuture<Void> foundingRecorded = CompletableFuture.completedFuture(null);
-  private long unnotedBytes;
   private @Nullable RouteToSequencer route;
   private @Nullable Phase routedPhase;
 
@@ -114,6 +114,7 @@ public final class Replica implements Group {
     reporter = new StatusReporter(local, application, deliverer, search, receiver);
     quiet = new QuietWatch(local);
     catchUp = new CatchUp(local);
+    stableNotes = new StableNotes(local);
     local.log().onStable(this::onStable);
     noteStableView();
   }
@@ -251,6 +252,7 @@ public final class Replica implements Group {
     receiver.tick();
     phaseMachine.tick(deliverer.lags());
     local.groupClock().anchorWallClock();
+    stableNotes.tick();
     if (reporter.status().serving()) {
       search.succeeded();
     }
@@ -397,21 +399,9 @@ public final class Replica implements Group {
     switch (entry) {
       case Entry.Messages messages -> {
         outbox.stable(messages.bundle());
-        noteStableIfDue(entry);
+        stableNotes.onStable(entry);
       }
       case Entry.ViewChange change -> noteStable(change.view());
-    }
-  }
-
-  /**
-   * A log says that an entry is stable only in a later one. Without these notes, a restart would
-   * have to keep the last entry of each group in memory, however large they all are.
-   */
-  private void noteStableIfDue(Entry entry) {
-    unnotedBytes += entry.size();
-    if (unnotedBytes > local.tuning().batchBytes()) {
-      unnotedBytes = 0;
-      local.state().noteStable(new Mark(entry.stamp().epoch(), local.log().stable()));
     }
   }
 

@@ -163,10 +163,18 @@ final class ObservedReplica implements Group {
 
     @Override
     public CompletableFuture<Void> setAside(Snapshot state, List<byte[]> undelivered) {
+      return reported(records.setAside(state, undelivered), state, undelivered);
+    }
+
+    @Override
+    public CompletableFuture<Void> leaveOut(Snapshot state, List<byte[]> entries) {
+      return reported(records.leaveOut(state, entries), state, entries);
+    }
+
+    private CompletableFuture<Void> reported(
+        CompletableFuture<Void> copy, Snapshot state, List<byte[]> undelivered) {
       long index = state.checkpoint().index() + undelivered.size();
-      return records
-          .setAside(state, undelivered)
-          .thenRun(() -> world.report(new SetAside(id, index)));
+      return copy.thenRun(() -> world.report(new SetAside(id, index)));
     }
   }
 }

@@ -12,7 +12,6 @@ import io.viewq.group.NodeId;
 import io.viewq.group.View;
 import io.viewq.group.flush.Consent;
 import io.viewq.group.message.Message;
-import io.viewq.protocol.testing.KnownIssue;
 import io.viewq.protocol.wire.ClaimedTask;
 import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.protocol.wire.FailureCause;
@@ -56,8 +55,7 @@ final class EraScenariosTest extends SplitStory {
   }
 
   @Test
-  @KnownIssue("a survivor's last entries look the same whether or not a majority had them")
-  void aRecoveryFromASequencerThatWasCutOffKeepsWhatTheOthersHadDecidedOtherwise() {
+  void aRecoveryFromASequencerThatWasCutOffLeavesOutWhatTheOthersHaveDecidedOtherwise() {
     story.runFor(ofSeconds(1));
     assertThat(story.sequencer()).contains(A);
     Operation claim = robot.prepare(Verbs.claim());
@@ -81,11 +79,11 @@ final class EraScenariosTest extends SplitStory {
     assertThat(story.node(A).recover(0, Consent.TO_NEWEST_LOG)).isTrue();
     awaitWhole();
 
-    assertThat(story.send(claim, B).await().getClaims().getTasks(0).getId()).isEqualTo("first");
-    assertThat(story.stateOf("aborted", B)).isEqualTo(TaskState.READY);
-    Reply rest = eventsAfter(cursor);
-    assertThat(rest.hasEvents()).as("no word of a gap in %s", rest).isTrue();
-    assertThat(rest.getEvents().getEventsList()).noneMatch(it -> it.getTask().equals("aborted"));
+    assertThat(story.send(claim, B).awaitError()).isEqualTo(ErrorCode.SESSION_EXPIRED);
+    assertThat(story.resolve(aborted, B).awaitError()).isEqualTo(ErrorCode.SESSION_EXPIRED);
+    assertThat(story.stateOf("first", B)).isEqualTo(TaskState.READY);
+    assertThat(story.stateOf("aborted", B)).isEqualTo(TaskState.TASK_STATE_UNSPECIFIED);
+    assertThat(eventsAfter(cursor).getFailure().getCode()).isEqualTo(ErrorCode.EVENTS_EXPIRED);
   }
 
   private Reply eventsAfter(String cursor) {

@@ -1,0 +1,44 @@
+package io.viewq.group.replica;
+
+import io.viewq.group.local.Local;
+import io.viewq.group.log.Entry;
+
+/**
+ * Notes on disk how far the log is stable, which a log itself says only in a later entry. Without
+ * the notes, a recovery after a power cut would leave out each idle group's last operation, and a
+ * restart would keep each group's last entry in memory, however large they all are.
+ */
+final class StableNotes {
+  /** A group that is any busier has its entries say it, and writes no notes for this. */
+  private static final long IDLE_MILLIS = 100;
+
+  private final Local local;
+  private long unnotedBytes;
+  private long stableAtLastTick;
+  private long advancedAt;
+
+  StableNotes(Local local) {
+    this.local = local;
+  }
+
+  void onStable(Entry entry) {
+    unnotedBytes += entry.size();
+    if (unnotedBytes > local.tuning().batchBytes()) {
+      note();
+    }
+  }
+
+  void tick() {
+    if (local.log().stable() != stableAtLastTick) {
+      stableAtLastTick = local.log().stable();
+      advancedAt = local.awake().now();
+    } else if (unnotedBytes > 0 && local.awake().since(advancedAt) >= IDLE_MILLIS) {
+      note();
+    }
+  }
+
+  private void note() {
+    unnotedBytes = 0;
+    local.state().noteStable(local.log().outline().markAt(local.log().stable()));
+  }
+}
