@@ -20,6 +20,7 @@ import io.viewq.node.directory.Founders;
 import io.viewq.node.host.Host;
 import io.viewq.node.host.HostedReplicas;
 import io.viewq.node.relay.Router;
+import io.viewq.storage.LeftOutEvents;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -158,6 +159,11 @@ record NodeAdministration(
   @Override
   public CompletableFuture<List<String>> tasksSetAside() {
     return host.tasksSetAside();
+  }
+
+  @Override
+  public CompletableFuture<LeftOutEvents> leftOutEvents(String path) {
+    return host.leftOutEvents(path);
   }
 
   @Override

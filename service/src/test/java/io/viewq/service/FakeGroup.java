@@ -11,6 +11,8 @@ import io.viewq.group.Roster;
 import io.viewq.group.Snapshot;
 import io.viewq.group.Status;
 import io.viewq.group.View;
+import io.viewq.group.log.Bundle;
+import io.viewq.group.log.Entry.Stamp;
 import io.viewq.protocol.ZoneTable;
 import io.viewq.protocol.wire.Request;
 import io.viewq.rows.Changes;
@@ -19,11 +21,13 @@ import io.viewq.service.holders.HolderCommands;
 import io.viewq.service.holders.HolderWaits;
 import io.viewq.state.Device;
 import io.viewq.state.DispatchConfig;
+import io.viewq.state.LeftOutEntries;
 import io.viewq.state.StateMachine;
 import io.viewq.state.levels.Program;
 import io.viewq.state.tasks.EntryLimits;
 import io.viewq.state.validation.InvalidRequestException;
 import io.viewq.state.validation.ValidRequest;
+import io.viewq.state.zones.ZoneSource;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -325,6 +329,23 @@ final class FakeGroup implements Clock {
 
     long storedTasks() {
       return new StateMachine(config, store, new Waiters()).board().taskCount();
+    }
+
+    /** Returns what the entries that it has not heard would do to its state. */
+    LeftOutEntries leaveOutTheRest(ZoneSource zones) {
+      dispatcher.writeBack();
+      List<byte[]> entries = new ArrayList<>();
+      for (Entry entry : log.subList(delivered, log.size())) {
+        Stamp stamp = new Stamp(epoch, entry.after().timeMillis(), delivered);
+        List<byte[]> messages = entry.messages().stream().map(ByteBuffer::array).toList();
+        int bytes = messages.stream().mapToInt(it -> it.length).sum();
+        entries.add(
+            (messages.isEmpty()
+                    ? stamp.on(entry.after().view().orElseThrow())
+                    : stamp.on(Bundle.of(entry.sender().id, 1, entries.size(), messages, bytes)))
+                .bytes());
+      }
+      return new LeftOutEntries(config, store, zones, entries);
     }
 
     void sendOutbox() {

@@ -71,6 +71,11 @@ public interface NodeDisk {
     return CompletableFuture.completedFuture(List.of());
   }
 
+  /** Reads one of those files, which must be one of such events. */
+  default CompletableFuture<LeftOutEvents> leftOutEvents(String path) {
+    return CompletableFuture.failedFuture(new IllegalStateException("it keeps no files"));
+  }
+
   /**
    * Copies that backup into the group's store, which must not be in use.
    *

@@ -189,10 +189,23 @@ public final class NodeStorage implements NodeDisk, AutoCloseable {
 
   @Override
   public CompletableFuture<List<String>> tasksSetAside() {
+    return readLater(() -> SetAsideTasks.in(disk));
+  }
+
+  @Override
+  public CompletableFuture<LeftOutEvents> leftOutEvents(String path) {
+    return readLater(() -> LeftOutEvents.read(disk, path));
+  }
+
+  private interface Reading<T> {
+    T read() throws IOException;
+  }
+
+  private static <T> CompletableFuture<T> readLater(Reading<T> reading) {
     return CompletableFuture.supplyAsync(
         () -> {
           try {
-            return SetAsideTasks.in(disk);
+            return reading.read();
           } catch (IOException e) {
             throw new UncheckedIOException(e.getMessage(), e);
           }

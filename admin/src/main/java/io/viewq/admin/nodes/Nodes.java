@@ -23,6 +23,7 @@ import io.viewq.cluster.topology.TopologyJson;
 import io.viewq.group.NodeId;
 import io.viewq.protocol.wire.ClusterMap;
 import io.viewq.protocol.wire.NodeAddress;
+import io.viewq.storage.LeftOutEvents;
 import java.net.ConnectException;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -314,6 +315,17 @@ public final class Nodes implements AutoCloseable {
           .forEach(file -> holders.computeIfAbsent(file, _ -> new ArrayList<>()).add(page.node()));
     }
     return holders;
+  }
+
+  /** Returns the start of one of the {@link #taskFilesAt} a node, if the node gives it. */
+  public Optional<LeftOutEvents> leftOutEventsAt(String name, String file) {
+    record Question(String file) {}
+    record Page(List<String> lines, boolean whole) {}
+    NodeId node = new NodeId(Integer.parseInt(name.substring(1)));
+    return post(node, "/v1/node/left-out", new Question(file), Page.class, TIMEOUT)
+        .handle((page, _) -> Optional.ofNullable(page))
+        .join()
+        .map(page -> new LeftOutEvents(page.lines(), page.whole()));
   }
 
   /** Returns the pages that are given, in that order. Release 0.4.0 has none. */

@@ -6,6 +6,7 @@ import io.viewq.cluster.topology.MapPage;
 import io.viewq.cluster.topology.Proposal;
 import io.viewq.cluster.topology.ProposalResult;
 import io.viewq.group.Checkpoint;
+import io.viewq.storage.LeftOutEvents;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -33,6 +34,11 @@ public interface Administration {
   /** Returns the groups whose backups this node has yet to make, or to put there. */
   default CompletableFuture<List<Integer>> backupsUnderWay() {
     return CompletableFuture.completedFuture(List.of());
+  }
+
+  /** Reads one of the {@link #tasksSetAside}, which must list what a recovery has left out. */
+  default CompletableFuture<LeftOutEvents> leftOutEvents(String path) {
+    return CompletableFuture.failedFuture(new IllegalStateException("it keeps no files"));
   }
 
   /** Returns the files of tasks there. */

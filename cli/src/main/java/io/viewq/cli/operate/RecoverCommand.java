@@ -51,7 +51,7 @@ public final class RecoverCommand implements Callable<Integer> {
       is listed. If a newer one is on a missing node, its operations are lost for good: completed
       tasks can come back, and so can one that a device is carrying out. So all sessions end, and no
       task is given out until you have checked the floor and run 'viewq resume'.
-      A log from a node that was cut off may also end with operations that were never acknowledged.
+      The log's last operations are left out and listed, unless a majority is known to have had them.
       A revocation that only the missing nodes know holds again once one of them is back.
       Make sure first that the missing nodes are stopped, and not just cut off.
       """;
@@ -139,6 +139,7 @@ public final class RecoverCommand implements Callable<Integer> {
             health,
             words ->
                 words.println("Every zone's group serves, so there is nothing to recover." + hint));
+        LeftOutList.print(nodes, health, out);
         return;
       }
       HealthText.likeGroups(out, health, health.waiting());
@@ -249,6 +250,7 @@ public final class RecoverCommand implements Callable<Integer> {
     }
     Health recovered = now.withoutCutOff();
     output.print(recovered, words -> HealthText.summary(words, recovered));
+    LeftOutList.print(nodes, recovered, out);
     if (!recovered.quarantined().isEmpty()) {
       out.println(LEFT_TO_DO);
     }

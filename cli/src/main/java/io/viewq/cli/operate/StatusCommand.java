@@ -10,6 +10,7 @@ import io.viewq.admin.nodes.StandbyPage;
 import io.viewq.cli.options.ClusterOptions;
 import io.viewq.cli.text.Output;
 import io.viewq.cluster.config.Address;
+import io.viewq.storage.LeftOutEvents;
 import java.io.PrintWriter;
 import java.util.List;
 import java.util.Optional;
@@ -60,9 +61,11 @@ public final class StatusCommand implements Callable<Integer> {
   }
 
   private void warnOfTasks(String file, List<String> holders) {
-    output.warn(
-        "confirmed tasks are in no queue, but in %s on %s. See \"Tasks of a second owner\" in docs/operating/recovery.md"
-            .formatted(file, String.join(", ", holders)));
+    String doubt =
+        LeftOutEvents.groupOf(file).isPresent()
+            ? "a recovery has left out operations that may have been confirmed: see %s on %s, and \"What was left out\" in docs/operating/recovery.md"
+            : "confirmed tasks are in no queue, but in %s on %s. See \"Tasks of a second owner\" in docs/operating/recovery.md";
+    output.warn(doubt.formatted(file, String.join(", ", holders)));
   }
 
   private static Health completed(Health surveyed, Nodes nodes) {

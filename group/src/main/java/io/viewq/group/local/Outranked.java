@@ -135,7 +135,8 @@ public final class Outranked {
         });
   }
 
-  private CompletableFuture<Void> setAside(Snapshot frozen, List<byte[]> undelivered, boolean isForRecovery) {
+  private CompletableFuture<Void> setAside(
+      Snapshot frozen, List<byte[]> undelivered, boolean isForRecovery) {
     HostRecords records = environment.records();
     CompletableFuture<Void> copy =
         isForRecovery

@@ -23,6 +23,7 @@ import io.viewq.service.Dispatcher;
 import io.viewq.service.Unconfirmed;
 import io.viewq.service.holders.HolderWaits;
 import io.viewq.state.validation.ValidRequest;
+import io.viewq.storage.LeftOutEvents;
 import io.viewq.storage.NodeDisk;
 import io.viewq.storage.log.SharedLog;
 import java.util.ArrayList;
@@ -282,6 +283,11 @@ public final class Host {
   /** See {@link NodeDisk#tasksSetAside}. */
   public CompletableFuture<List<String>> tasksSetAside() {
     return node.storage().tasksSetAside();
+  }
+
+  /** See {@link NodeDisk#leftOutEvents}. */
+  public CompletableFuture<LeftOutEvents> leftOutEvents(String path) {
+    return node.storage().leftOutEvents(path);
   }
 
   /** See {@link BackupLoans#ask}. Anything but a split's child on a known node is passed over. */

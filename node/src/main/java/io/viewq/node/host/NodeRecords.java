@@ -8,6 +8,7 @@ import io.viewq.group.Split;
 import io.viewq.group.local.HostRecords;
 import io.viewq.node.directory.Register;
 import io.viewq.rows.Store;
+import io.viewq.storage.OutrankedCopies.Filler;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -53,6 +54,21 @@ record NodeRecords(HostContext node, int group) implements HostRecords {
                 state.checkpoint().equals(there.get(group))
                     ? CompletableFuture.completedFuture(null)
                     : copyAside(state, undelivered, this::reportBackup));
+  }
+
+  @Override
+  public CompletableFuture<Void> leaveOut(Snapshot state, List<byte[]> entries) {
+    Filler listing =
+        store -> {
+          copy(state, store);
+          if (group != node.cluster().directory()) {
+            new LeftOutFiles(node, group).write(store, entries);
+          }
+        };
+    return node.storage()
+        .setAside(group, listing, entries)
+        .whenComplete(this::report)
+        .thenAccept(_ -> {});
   }
 
   private CompletableFuture<Void> copyAside(

@@ -67,7 +67,11 @@ final class SurvivingReplicaTest {
     return story.machinesAt(HOST).stream()
         .filter(
             it ->
-                story.operator.map().replicasOf(group).contains(it.running().orElseThrow().config().self()))
+                story
+                    .operator
+                    .map()
+                    .replicasOf(group)
+                    .contains(it.running().orElseThrow().config().self()))
         .findFirst();
   }
 }

@@ -136,7 +136,8 @@ final class DoubtfulTailScenariosTest extends DeviceStory {
 
   /** Returns the positions of the enqueues that were acknowledged, the last of them just now. */
   private Map<String, Long> cutThePowerUnderLoad() {
-    List<Session> producers = IntStream.range(0, 4).mapToObj(it -> story.openSession("p" + it)).toList();
+    List<Session> producers =
+        IntStream.range(0, 4).mapToObj(it -> story.openSession("p" + it)).toList();
     Map<String, Long> acknowledged = new LinkedHashMap<>();
     for (int round = 0; round < 5; round++) {
       Map<String, Call> calls = new LinkedHashMap<>();
