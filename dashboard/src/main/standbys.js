@@ -54,7 +54,7 @@ export function troublesOfStandbys(standbys) {
       if (PROMOTED.includes(state)) {
         return `${site} has been promoted, and has no standby until viewq standby discard.`;
       }
-      const words = { unknown: "out of reach", behind: `${lagOf(lag_ms)} behind` };
+      const words = { unknown: "out of reach", behind: `${lagOf(lag_ms)} behind`.trim() };
       return `The standby of ${site} is ${state === "unknown" || state === "behind" ? words[state] : state}.`;
     });
 }

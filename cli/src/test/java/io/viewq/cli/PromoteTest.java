@@ -3,12 +3,18 @@ package io.viewq.cli;
 import static io.viewq.cli.CommandTest.run;
 import static io.viewq.cli.InProcessCluster.await;
 import static io.viewq.cli.InProcessCluster.succeed;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.viewq.admin.Directories;
 import io.viewq.admin.ExitCode;
 import io.viewq.admin.text.Json;
 import io.viewq.cli.CommandTest.Outcome;
 import io.viewq.cluster.topology.Fences;
+import java.io.ByteArrayInputStream;
+import java.io.FilterInputStream;
+import java.io.IOException;
+import java.io.InputStream;
 import java.time.Duration;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
@@ -122,8 +128,10 @@ class PromoteTest extends InProcessClusterScenario {
     await(() -> cluster.get(2, "/v1/node/report").path("copies").size() == 3);
 
     succeed(cluster.viewq("standby promote wh01 --to=wh01 --dry-run"));
+    succeed(cluster.viewq("enqueue wh01-a other 0"));
+    assertFails("standby promote wh01 --to=wh01 --yes", ExitCode.REFUSED, "promotion (1)");
     succeed(cluster.viewq("resume wh01-a"));
-    assertFails("standby promote wh01 --to=wh01 --yes", ExitCode.REFUSED, "--force");
+    assertFails("standby promote wh01 --to=wh01 --yes", ExitCode.REFUSED, "have been resumed");
     assertThat(keptOfZone("standby promote wh01 --to=wh01 --yes --force --json")).isEqualTo(kept);
 
     assertThat(cluster.readyIn("wh01-a", 2)).isEqualTo(2);
@@ -142,6 +150,45 @@ class PromoteTest extends InProcessClusterScenario {
 
     succeed(cluster.viewq("standby promote wh01 --yes --start-empty"));
     assertThat(cluster.get(3, "/v1/zones/wh01-a/queues").get("queues")).isEmpty();
+  }
+
+  @Test
+  void aCopyThatIsLostWhileTheOperatorIsAskedIsGivenUpOnlyByAnotherPlan() throws Exception {
+    addStandby();
+    cluster.crash(2);
+    InputStream keyboard = System.in;
+    System.setIn(answerAfter(this::replaceKeepersDisk));
+    try {
+      assertFails("standby promote wh01 --start-empty", ExitCode.UNAVAILABLE, "Start n3");
+    } finally {
+      System.setIn(keyboard);
+    }
+    assertThat(cluster.mapAt(1).group(cluster.mapAt(1).zones().groupOf("wh01-a")).owesEra())
+        .isTrue();
+
+    Outcome again = succeed(cluster.viewq("standby promote wh01 --yes --start-empty"));
+
+    assertThat(again.out()).contains("Groups 4-5 begin EMPTY").containsPattern("4 +0 +unknown");
+  }
+
+  private void replaceKeepersDisk() throws IOException {
+    cluster.crash(3);
+    Directories.delete(cluster.data(3));
+    cluster.start(3);
+  }
+
+  private interface Fault {
+    void happen() throws IOException;
+  }
+
+  private static InputStream answerAfter(Fault fault) {
+    return new FilterInputStream(new ByteArrayInputStream("wh01\n".getBytes(UTF_8))) {
+      @Override
+      public int read(byte[] bytes, int offset, int length) throws IOException {
+        fault.happen();
+        return super.read(bytes, offset, length);
+      }
+    };
   }
 
   private String token(String name) {

@@ -34,8 +34,12 @@ final class StandbyMetrics {
     bySite(
         registry,
         "viewq_standby_lag_seconds",
-        "Since this node's copies of that site last held all that it had acknowledged, or else were begun.",
-        () -> over(work, copy -> copy.lagMillis() / 1e3, Math::max));
+        "Since this node's copies of that site last held all that it had acknowledged, or else were begun. It is +Inf if that is unknown.",
+        () ->
+            over(
+                work,
+                copy -> copy.knowsLag() ? copy.lagMillis() / 1e3 : Double.POSITIVE_INFINITY,
+                Math::max));
     bySite(
         registry,
         "viewq_standby_missing_groups",

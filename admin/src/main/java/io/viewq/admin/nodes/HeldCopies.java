@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import io.viewq.api.backend.CopyState;
 import io.viewq.cluster.topology.Topology;
+import io.viewq.cluster.topology.TopologyJson;
 import io.viewq.group.NodeId;
 import java.time.Instant;
 import java.util.List;
@@ -12,23 +13,21 @@ import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** What the nodes of one site have of other places' groups, as a promotion would find it. */
+/** What the nodes of one site have of groups, as a promotion would find it. */
 public final class HeldCopies {
   private record Report(String node, List<Replica> replicas, @Nullable List<CopyState> copies) {
-    record Replica(int group, long view) {}
-
-    Stream<CopyState> copiesOf(int group) {
-      return requireNonNullElse(copies, List.<CopyState>of()).stream()
-          .filter(it -> it.group() == group);
-    }
+    /** Release 0.5.0 gives neither of the last two. */
+    record Replica(int group, long view, @Nullable Long position, @Nullable Integer splits) {}
   }
 
   /**
-   * The copy of a group that is furthest on.
+   * One node's copy or replica of a group.
    *
-   * @param completeAt absent if it has never caught up, or was a replica
+   * @param position 0 if the node does not say
+   * @param splits for {@link io.viewq.cluster.topology.SplitLineage#sourceAmong}
+   * @param completeAt absent if it has never caught up, was a replica, or does not know
    */
-  public record Best(String node, long position, Optional<Instant> completeAt) {}
+  public record Held(NodeId node, long position, int splits, Optional<Instant> completeAt) {}
 
   private final Instant askedAt;
   private final List<Report> reports;
@@ -48,38 +47,45 @@ public final class HeldCopies {
             Nodes.TIMEOUT));
   }
 
-  /** Looks only at the nodes that have seats in that map. */
-  public Optional<Best> bestOf(int group, Topology plan) {
-    return seated(group, plan)
-        .flatMap(
-            report ->
-                report.copiesOf(group).filter(it -> it.position() > 0).map(it -> best(report, it)))
-        .max(
-            comparingLong(Best::position).thenComparing(it -> it.completeAt().orElse(Instant.MIN)));
+  /** Returns all that have any data of the group, the furthest on first. */
+  public List<Held> of(int group) {
+    return reports.stream()
+        .flatMap(report -> Stream.concat(copiesIn(report, group), replicasIn(report, group)))
+        .sorted(
+            comparingLong(Held::position)
+                .thenComparing(it -> it.completeAt().orElse(Instant.MIN))
+                .reversed())
+        .toList();
   }
 
-  private Best best(Report report, CopyState copy) {
-    return new Best(
-        report.node(),
-        copy.position(),
-        Optional.of(askedAt.minusMillis(copy.lagMillis()))
-            .filter(_ -> copy.isWhole() && !copy.obstacle().equals(CopyState.KEPT)));
+  /** The same, of the nodes that have seats in that map. */
+  public List<Held> seatedIn(Topology plan, int group) {
+    return of(group).stream().filter(it -> plan.replicasOf(group).contains(it.node())).toList();
   }
 
-  /** Whether one of those nodes runs a replica that has delivered something. */
-  public boolean hasReplicaOf(int group, Topology plan) {
-    return seated(group, plan)
-        .flatMap(report -> report.replicas().stream())
-        .anyMatch(it -> it.group() == group && it.view() > 0);
+  private Stream<Held> copiesIn(Report report, int group) {
+    return requireNonNullElse(report.copies(), List.<CopyState>of()).stream()
+        .filter(copy -> copy.group() == group && copy.position() > 0)
+        .map(
+            copy ->
+                new Held(
+                    TopologyJson.node(report.node()),
+                    copy.position(),
+                    requireNonNullElse(copy.splits(), Integer.MAX_VALUE),
+                    Optional.of(askedAt.minusMillis(copy.lagMillis()))
+                        .filter(_ -> copy.isWhole() && copy.knowsLag())
+                        .filter(_ -> !copy.obstacle().equals(CopyState.KEPT))));
   }
 
-  /** Whether one of them has begun a copy, which it does not while its parent's may fork that. */
-  public boolean hasBegunCopyOf(int group, Topology plan) {
-    return seated(group, plan).flatMap(report -> report.copiesOf(group)).findAny().isPresent();
-  }
-
-  private Stream<Report> seated(int group, Topology plan) {
-    List<String> seats = plan.replicasOf(group).stream().map(NodeId::toString).toList();
-    return reports.stream().filter(report -> seats.contains(report.node()));
+  private static Stream<Held> replicasIn(Report report, int group) {
+    return report.replicas().stream()
+        .filter(replica -> replica.group() == group && replica.view() > 0)
+        .map(
+            replica ->
+                new Held(
+                    TopologyJson.node(report.node()),
+                    requireNonNullElse(replica.position(), 0L),
+                    requireNonNullElse(replica.splits(), Integer.MAX_VALUE),
+                    Optional.empty()));
   }
 }

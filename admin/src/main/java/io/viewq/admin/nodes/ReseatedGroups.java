@@ -6,15 +6,22 @@ import java.io.PrintWriter;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 
 /**
  * Recovers groups that the directory has just given other seats, as {@code viewq recover} would,
  * and no others.
  *
  * @param version that of a map which has the new seats
- * @param mayStartEmpty whether a group of which no seat has anything begins empty, or is left out
+ * @param mayStartEmpty those that begin empty if no seat has anything. Others are then left out
+ * @param holders by group, the nodes whose data the operator was shown. It is left out unless one
+ *     of them takes part with its data
  */
-public record ReseatedGroups(List<Integer> groups, long version, boolean mayStartEmpty) {
+public record ReseatedGroups(
+    List<Integer> groups,
+    long version,
+    List<Integer> mayStartEmpty,
+    Map<Integer, List<String>> holders) {
   /** For the groups' new nodes to hear of them, and to make replicas of their copies. */
   private static final Duration PATIENCE = Duration.ofSeconds(30);
 
@@ -23,7 +30,8 @@ public record ReseatedGroups(List<Integer> groups, long version, boolean mayStar
   /**
    * The groups that have not begun their new era.
    *
-   * @param withoutData those of them that were left out, since they could only begin empty
+   * @param withoutData those of them that were left out, since they would have had less than was
+   *     allowed
    */
   public record Left(List<Integer> groups, List<Integer> withoutData) {}
 
@@ -52,9 +60,11 @@ public record ReseatedGroups(List<Integer> groups, long version, boolean mayStar
                 .filter(it -> map.group(it).owesEra() || !plan.health().groupNumbered(it).serves())
                 .toList();
         RecoveryPlan ready = plan.onlyFor(left.stream().filter(it -> isReady(plan, it)).toList());
-        List<Integer> empty = mayStartEmpty ? List.of() : ready.withoutData();
-        RecoveryPlan due = ready.onlyFor(left.stream().filter(it -> !empty.contains(it)).toList());
-        withoutData = empty;
+        List<Integer> lacking =
+            ready.steps().stream().filter(this::lacksData).map(RecoveryPlan.Step::group).toList();
+        RecoveryPlan due =
+            ready.onlyFor(left.stream().filter(it -> !lacking.contains(it)).toList());
+        withoutData = lacking;
         if (due.steps().isEmpty()) {
           Thread.sleep(left.isEmpty() ? Duration.ZERO : POLL);
         } else if (due.isDone(new Recovery(nodes, due, progress).run())) {
@@ -66,6 +76,13 @@ public record ReseatedGroups(List<Integer> groups, long version, boolean mayStar
       }
     }
     return new Left(left, withoutData);
+  }
+
+  private boolean lacksData(RecoveryPlan.Step step) {
+    List<String> shown = holders.getOrDefault(step.group(), List.of());
+    return !mayStartEmpty.contains(step.group())
+        && step.sources().stream()
+            .noneMatch(it -> it.hasData() && (shown.isEmpty() || shown.contains(it.node().name())));
   }
 
   /**

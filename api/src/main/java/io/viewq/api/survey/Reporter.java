@@ -70,7 +70,7 @@ final class Reporter {
             .map(Reporter::trafficOf)
             .reduce(Traffic.NONE, Traffic::plus),
         backend.suspected().stream().map(NodeId::toString).toList(),
-        replicas.stream().map(Reporter::replicaOf).toList(),
+        replicas.stream().map(this::replicaOf).toList(),
         replicas.stream()
             .flatMap(replica -> replica.recent().stream().map(seen -> changeOf(replica, seen)))
             .sorted(comparingLong(SurveyReport.Change::atMs).reversed())
@@ -110,7 +110,7 @@ final class Reporter {
         Math.min(bucket.getUpperBound() * 1e3, MAX_WAIT_MILLIS), (double) bucket.getCount());
   }
 
-  private static SurveyReport.Replica replicaOf(ReplicaState replica) {
+  private SurveyReport.Replica replicaOf(ReplicaState replica) {
     Optional<View> view = replica.delivered().view();
     return new SurveyReport.Replica(
         replica.group(),
@@ -118,7 +118,9 @@ final class Reporter {
         view.map(View::id).orElse(0L),
         view.map(last -> last.sequencer().toString()).orElse(null),
         replica.status().waitingFor(),
-        replica.isQuarantined());
+        replica.isQuarantined(),
+        replica.delivered().position(),
+        backend.splitsOf(replica.group()));
   }
 
   private static SurveyReport.Change changeOf(ReplicaState replica, SeenView seen) {

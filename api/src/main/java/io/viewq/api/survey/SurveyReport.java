@@ -40,7 +40,12 @@ record SurveyReport(
   record Vitals(
       boolean ready, boolean stuck, boolean diskLow, long diskFreeBytes, long connections) {}
 
-  /** One replica. It has a view from when it has delivered one. */
+  /**
+   * One replica. It has a view from when it has delivered one.
+   *
+   * @param position how far it has delivered
+   * @param splits see {@link io.viewq.api.backend.Backend#splitsOf}. Release 0.5.0 gives neither
+   */
   record Replica(
       int group,
       boolean ready,
@@ -48,7 +53,9 @@ record SurveyReport(
       @Nullable String sequencer,
       String waitingFor,
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) @JsonSetter(nulls = Nulls.AS_EMPTY)
-          boolean quarantined) {}
+          boolean quarantined,
+      @Nullable Long position,
+      @Nullable Integer splits) {}
 
   /** A view, and when it was installed by this node's wall clock. */
   record Change(int group, long view, long atMs, String cause, String reason) {}

@@ -58,7 +58,8 @@ final class StandbyHealthTest {
 
   @Test
   void itIsStoppedOnlyIfNoCopyOfSomeGroupCanGetOn() {
-    Word full = said(whole(2, 100), new CopyState("a", 3, 1, 100, true, false, "its disk is full"));
+    Word full =
+        said(whole(2, 100), new CopyState("a", 3, 1, 100, true, false, "its disk is full", 0));
 
     assertThat(judge(full, said(whole(2, 100), whole(3, 100))).state()).isEqualTo(State.CURRENT);
     assertThat(judge(full, SILENT).state()).isEqualTo(State.STOPPED);
@@ -82,11 +83,12 @@ final class StandbyHealthTest {
   }
 
   private static CopyState whole(int group, long lagMillis) {
-    return new CopyState("a", group, 1, lagMillis, /* isWhole= */ true, /* isCopying= */ false, "");
+    return new CopyState(
+        "a", group, 1, lagMillis, /* isWhole= */ true, /* isCopying= */ false, "", 0);
   }
 
   private static CopyState empty(int group) {
-    return new CopyState("a", group, 0, 10, /* isWhole= */ false, /* isCopying= */ false, "");
+    return new CopyState("a", group, 0, 10, /* isWhole= */ false, /* isCopying= */ false, "", 0);
   }
 
   private static Topology mapWithAStandby() {

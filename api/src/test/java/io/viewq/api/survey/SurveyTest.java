@@ -199,7 +199,7 @@ class SurveyTest {
                 .mapToObj(
                     group ->
                         new SurveyReport.Replica(
-                            group, replicasAreReady, 1, "n1", "a majority", false))
+                            group, replicasAreReady, 1, "n1", "a majority", false, null, null))
                 .toList(),
             List.of(),
             /* program= */ null,

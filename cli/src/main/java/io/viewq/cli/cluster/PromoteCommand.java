@@ -3,6 +3,7 @@ package io.viewq.cli.cluster;
 import io.viewq.admin.CommandException;
 import io.viewq.admin.ExitCode;
 import io.viewq.admin.connect.DirectoryClient;
+import io.viewq.admin.nodes.Nodes;
 import io.viewq.admin.nodes.ReseatedGroups;
 import io.viewq.admin.text.Terminal;
 import io.viewq.cli.options.NotEmpty;
@@ -10,6 +11,7 @@ import io.viewq.client.ViewqClient;
 import io.viewq.client.ViewqException;
 import io.viewq.cluster.topology.Fence;
 import io.viewq.cluster.topology.Fences;
+import io.viewq.cluster.topology.MapChange;
 import io.viewq.cluster.topology.MapPage;
 import io.viewq.cluster.topology.Promotions;
 import io.viewq.cluster.topology.Proposal;
@@ -50,12 +52,14 @@ final class PromoteCommand extends DirectoryCommand {
 
   @Option(
       names = "--start-empty",
-      description = "Begin the groups that have no copy empty. All their tasks are lost.")
+      description =
+          "Begin the groups empty for which the plan shows no copy. All their tasks are lost.")
   private boolean mayStartEmpty;
 
   @Option(
       names = "--force",
-      description = "Undo a promotion although it has been resumed, and tasks were given out.")
+      description =
+          "Undo a promotion although it has been resumed, or the host has changed tasks since.")
   private boolean force;
 
   @Option(names = "--dry-run", description = "Only show what it would go on from.")
@@ -72,30 +76,37 @@ final class PromoteCommand extends DirectoryCommand {
           "the cluster is at level %d, so no site has a standby".formatted(before.level()));
     }
     String place = to.or(() -> before.site(site).flatMap(Promotions::hostOf)).orElse(site);
-    Optional<PromotionPlan> plan = PromotionPlan.make(directory, reached, before, site, place);
-    if (plan.isEmpty()) {
+    PromotionPlan plan = PromotionPlan.make(directory, reached, before, site, place).orElse(null);
+    if (plan == null) {
       requirePromoted(before, place);
-      finish(directory, before);
+      report(dryRun ? before : awaitPositions(directory), /* hasBegun= */ false);
       return;
     }
-    try (ViewqClient client = cluster.client()) {
-      plan.get().requirePossible(client, mayStartEmpty, force);
-    }
+    plan.requirePossible(mayStartEmpty);
+    requireNoWorkGivenUp(plan);
     if (dryRun) {
       output.print(
-          plan.get().summary(),
+          plan.summary(),
           out -> {
-            plan.get().print(out);
-            out.printf("%n%s%nNothing was changed.%n", plan.get().risk());
+            plan.print(out);
+            out.printf("%n%s%nNothing was changed.%n", plan.risk(mayStartEmpty));
           });
       return;
     }
-    plan.get().print(output.progress());
+    plan.print(output.progress());
     output.progress().println();
-    loss.accept(site, plan.get().risk(), plan.get().health(), directory, output.progress());
-    MapPage made = commit(directory, Proposal.of(plan.get().change()));
-    updateMaps(made);
-    finish(directory, made.map());
+    loss.accept(site, plan.risk(mayStartEmpty), plan.health(), directory, output.progress());
+    requireNoWorkGivenUp(plan); // Producers went on while the operator was asked.
+    carryOut(plan, directory);
+  }
+
+  private void requireNoWorkGivenUp(PromotionPlan plan) {
+    if (!force && !plan.serving().isEmpty()) {
+      try (ViewqClient client = cluster.client();
+          Nodes nodes = Nodes.of(reached)) {
+        new WorkSincePromotion(site, plan.before(), plan.serving()).requireNone(client, nodes);
+      }
+    }
   }
 
   private void requirePromoted(Topology map, String place) {
@@ -107,34 +118,53 @@ final class PromoteCommand extends DirectoryCommand {
     }
   }
 
-  /** Does what is left, also of a command that was killed. */
-  private void finish(DirectoryClient directory, Topology promoted)
+  private void carryOut(PromotionPlan plan, DirectoryClient directory)
       throws IOException, InterruptedException {
-    List<Fence.Group> groups =
-        KeptPositions.fenceIn(promoted, site).map(Fence::groups).orElse(List.of());
-    if (groups.isEmpty()) {
+    Topology promoted = plan.before();
+    if (plan.isNew()) {
+      MapPage made = commit(directory, Proposal.of(plan.change()));
+      updateMaps(made);
+      promoted = made.map();
+    }
+    if (KeptPositions.fenceIn(promoted, site).isEmpty()) {
       conclude(
           promoted,
           "No group of %s has lost its majority, so nothing is missing. 'viewq cluster wait' shows their moves."
               .formatted(site));
       return;
     }
-    List<Integer> owing =
-        groups.stream().map(Fence.Group::group).filter(it -> promoted.group(it).owesEra()).toList();
-    if (!dryRun) {
-      requireAllServe(
-          new ReseatedGroups(owing, promoted.version(), mayStartEmpty)
-              .recover(() -> cluster.reach(output), output.progress()));
-    }
-    Topology map = dryRun ? promoted : awaitPositions(directory);
+    ReseatedGroups recovery = plan.recoveryIn(promoted, mayStartEmpty);
+    requireAllServe(recovery, recovery.recover(() -> cluster.reach(output), output.progress()));
+    Topology map = awaitPositions(directory);
+    long version = promoted.version();
+    Optional<MapChange> dating =
+        KeptPositions.fenceIn(map, site)
+            .filter(it -> it.version() <= version)
+            .flatMap(plan::datingOf);
+    report(
+        dating.isEmpty() ? map : commit(directory, Proposal.of(dating.get())).map(),
+        /* hasBegun= */ !recovery.groups().isEmpty());
+  }
+
+  private void report(Topology map, boolean hasBegun) {
     List<QueueInfo> queues = queuesIn(map).queues();
     KeptPositions kept = KeptPositions.of(map, site, queues);
-    boolean isQuarantined = !owing.isEmpty() || queues.stream().anyMatch(QueueInfo::getQuarantined);
+    boolean isQuarantined = hasBegun || queues.stream().anyMatch(QueueInfo::getQuarantined);
     output.print(kept, out -> print(kept, isQuarantined, out));
   }
 
-  private void requireAllServe(ReseatedGroups.Left left) {
-    if (!left.withoutData().isEmpty()) {
+  private void requireAllServe(ReseatedGroups recovery, ReseatedGroups.Left left) {
+    List<String> gone =
+        left.withoutData().stream()
+            .flatMap(it -> recovery.holders().getOrDefault(it, List.of()).stream())
+            .distinct()
+            .toList();
+    if (!gone.isEmpty()) {
+      throw new CommandException(
+          ExitCode.UNAVAILABLE,
+          "%s is promoted, but groups %s have not begun, since the copies that were shown are out of reach. Start %s, and run this again. If they are lost, running it again shows what is left, and asks anew"
+              .formatted(site, Terminal.ranges(left.withoutData()), String.join(", ", gone)));
+    } else if (!left.withoutData().isEmpty()) {
       throw new CommandException(
           ExitCode.UNAVAILABLE,
           "%s is promoted, but no node that answers has any data of groups %s. Start the nodes that kept them, and run this again. Only to give up their tasks, add --start-empty"
@@ -152,14 +182,11 @@ final class PromoteCommand extends DirectoryCommand {
     Instant deadline = Instant.now().plus(PATIENCE);
     while (true) {
       Topology map = MapCommands.newest(directory);
-      Fence fence =
-          KeptPositions.fenceIn(map, site)
-              .orElseThrow(
-                  () ->
-                      new CommandException(
-                          ExitCode.FAILED,
-                          "the old data of %s has been discarded meanwhile".formatted(site)));
-      if (fence.groups().stream().allMatch(it -> it.keptTo() != Fence.UNKNOWN)) {
+      List<Fence.Group> groups = KeptPositions.groupsIn(map, site);
+      if (groups.isEmpty()) {
+        throw new CommandException(
+            ExitCode.FAILED, "the old data of %s has been discarded meanwhile".formatted(site));
+      } else if (groups.stream().allMatch(it -> it.keptTo() != Fence.UNKNOWN)) {
         return map;
       } else if (Instant.now().isAfter(deadline)) {
         throw new CommandException(
@@ -195,6 +222,7 @@ final class PromoteCommand extends DirectoryCommand {
           case VOUCHED -> "An operator has said that its old nodes are stopped.";
           case CONFIRMED -> "Its old nodes are fenced.";
         });
+    out.printf("It has no standby until 'viewq standby discard %s'.%n", site);
     if (!isQuarantined) {
       return;
     }

@@ -14,6 +14,7 @@ import io.viewq.cluster.topology.Topology;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -139,7 +140,7 @@ final class RemoveSiteCommand extends MoveCommands.MoveCommand {
   /** The recovery is that of {@code viewq recover --start-empty}, for these groups alone. */
   private void beginAgain(List<Integer> groups, long version) throws InterruptedException {
     List<Integer> left =
-        new ReseatedGroups(groups, version, /* mayStartEmpty= */ true)
+        new ReseatedGroups(groups, version, /* mayStartEmpty= */ groups, /* holders= */ Map.of())
             .recover(() -> cluster.reach(output), output.progress())
             .groups();
     if (!left.isEmpty()) {

@@ -28,7 +28,9 @@ final class StandbyText {
           standby.servesAt().equals(standby.site()) ? "" : standby.servesAt(),
           standby.host(),
           Terminal.word(standby.state()),
-          Optional.ofNullable(standby.lagMs()).map(StandbyText::lag).orElse(""),
+          Optional.ofNullable(standby.lagMs())
+              .map(StandbyText::lag)
+              .orElse(standby.wholeGroups() > 0 ? "unknown" : ""),
           standby.state() == StandbyHealth.State.UNKNOWN || standby.keepers().isEmpty()
               ? ""
               : standby.wholeGroups() + "/" + standby.groups(),

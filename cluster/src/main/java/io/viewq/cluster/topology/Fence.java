@@ -5,6 +5,7 @@ import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import io.viewq.group.NodeId;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
 
@@ -55,6 +56,10 @@ public record Fence(
 
     Group keepingTo(long position) {
       return new Group(group, era, formerEra, nodes, completeAtMillis, position);
+    }
+
+    Group completeAt(long millis) {
+      return new Group(group, era, formerEra, nodes, millis, keptTo);
     }
   }
 
@@ -162,6 +167,17 @@ public record Fence(
         state,
         groups.stream().map(it -> it.group() == changed.group() ? changed : it).toList(),
         witnesses);
+  }
+
+  /** A group that has yet to say what it kept, or has kept nothing for sure, gets no time. */
+  Fence dated(Map<Integer, Long> completeAtMillis) {
+    Fence next = this;
+    for (Group group : groups) {
+      if (group.completeAtMillis() == UNKNOWN && group.keptTo() > 0) {
+        next = next.with(group.completeAt(completeAtMillis.getOrDefault(group.group(), UNKNOWN)));
+      }
+    }
+    return next;
   }
 
   /** Whether the map can forget it. */

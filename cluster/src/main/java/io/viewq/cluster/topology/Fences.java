@@ -3,6 +3,7 @@ package io.viewq.cluster.topology;
 import io.viewq.cluster.config.ConfigException;
 import io.viewq.group.NodeId;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -157,6 +158,8 @@ public final class Fences {
             .mapToLong(Fence.Group::keptTo)
             .filter(it -> it != Fence.UNKNOWN)
             .reduce(hasMissedEra ? 0 : report.position(), Math::min);
+    // The time that it has from that earlier one holds only if it has kept as much.
+    boolean hasKeptLess = kept.stream().anyMatch(it -> it.keptTo() > position);
     return edit(
         map,
         report.site(),
@@ -164,8 +167,14 @@ public final class Fences {
             fence
                 .group(report.group())
                 .filter(it -> fence.version() == report.fence() && it.keptTo() == Fence.UNKNOWN)
+                .map(it -> hasKeptLess ? it.completeAt(Fence.UNKNOWN) : it)
                 .map(it -> fence.with(it.keepingTo(position)))
                 .orElse(fence));
+  }
+
+  /** Gives the groups of the fence with that version the times that they lack. */
+  static Topology date(Topology map, String site, long version, Map<Integer, Long> millis) {
+    return edit(map, site, fence -> fence.version() == version ? fence.dated(millis) : fence);
   }
 
   private static boolean isOpen(Fence fence) {

@@ -127,9 +127,12 @@ public sealed interface MapChange {
    * @param seen the version of the map that the proposer went by, so that two who disagree do not
    *     undo each other's promotion. 0 skips that check
    * @param absent the nodes there that do not answer
-   * @param completeAtMs see {@link Fence.Group#completeAtMillis}, by group
+   * @param completeAtMs see {@link Fence.Group#completeAtMillis}, by group. Nobody knows these
+   *     until the groups have said what they kept, so only a repeat of the change gives them, and
+   *     then does nothing else
    * @param waiting groups of the site that were seen not to serve. An undoing takes these too, and
-   *     lets the others that its promotion did not take move as usual
+   *     lets the others that its promotion did not take move as usual. Any promotion takes one that
+   *     may have lost its majority in a step which the map lacks
    * @param holders by group, the nodes there that have copies, the best first. It is needed only
    *     where others than the keepers have them. Release 0.5.0 knows neither of these two
    */

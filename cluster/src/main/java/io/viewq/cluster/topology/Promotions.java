@@ -45,6 +45,9 @@ public record Promotions(int replicas) {
           "%s has no copies at %s: it serves at %s, and its standby is at %s"
               .formatted(site.name(), to, site.place(), standby.host()));
     }
+    if (to.equals(site.place()) && !change.completeAtMs().isEmpty()) {
+      return Fences.date(map, site.name(), change.seen(), change.completeAtMs());
+    }
     boolean swaps = !to.equals(site.place());
     // An undoing takes back what the promotion took, even if some of that has moved on since.
     Optional<Fence> undone =

@@ -4,7 +4,6 @@ import io.viewq.group.Lineup;
 import io.viewq.group.NodeId;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.function.IntFunction;
 import java.util.stream.Stream;
 
@@ -25,9 +24,8 @@ record Reseating(String site, String place, List<NodeId> lost, List<NodeId> heir
   Topology apply(Topology map, List<Integer> candidates) {
     return apply(
         map,
-        candidates,
+        candidates.stream().filter(it -> isStranded(map.group(it))).toList(),
         it -> seatsFor(map.group(it), List.of(), List.of()),
-        Map.of(),
         /* keepsData= */ false);
   }
 
@@ -39,19 +37,18 @@ record Reseating(String site, String place, List<NodeId> lost, List<NodeId> heir
       MapChange.Promote change) {
     return apply(
         map,
-        candidates,
+        candidates.stream()
+            .filter(
+                it ->
+                    isStranded(map.group(it))
+                        || (change.waiting().contains(it) && mayBeStranded(map.group(it))))
+            .toList(),
         it -> seatsFor(map.group(it), holders.apply(it), change.absent()),
-        change.completeAtMs(),
         /* keepsData= */ true);
   }
 
   private Topology apply(
-      Topology map,
-      List<Integer> candidates,
-      IntFunction<List<NodeId>> seats,
-      Map<Integer, Long> completeAtMillis,
-      boolean keepsData) {
-    List<Integer> stranded = candidates.stream().filter(it -> isStranded(map.group(it))).toList();
+      Topology map, List<Integer> stranded, IntFunction<List<NodeId>> seats, boolean keepsData) {
     if (stranded.isEmpty()) {
       return map;
     }
@@ -75,7 +72,7 @@ record Reseating(String site, String place, List<NodeId> lost, List<NodeId> heir
               Fences.keeping(own, group)
                   .map(Fence.Group::completeAtMillis)
                   .findFirst()
-                  .orElse(completeAtMillis.getOrDefault(group, Fence.UNKNOWN)),
+                  .orElse(Fence.UNKNOWN),
               Fence.UNKNOWN));
     }
     Fence fence =
@@ -99,6 +96,19 @@ record Reseating(String site, String place, List<NodeId> lost, List<NodeId> heir
 
   private boolean isStranded(Placement group) {
     return !hasMajorityWithout(lost, group.replicas());
+  }
+
+  /**
+   * Only a sequencer reports a lineup, so the group may have seated its recruit, and released
+   * another seat, without the map.
+   */
+  private boolean mayBeStranded(Placement group) {
+    long gone =
+        Stream.concat(
+                group.replicas().stream(), Stream.ofNullable(group.assignment().lineup().recruit()))
+            .filter(lost::contains)
+            .count();
+    return Majority.spare(replicas - (int) gone, replicas) < 0;
   }
 
   /**

@@ -172,15 +172,51 @@ class PromotionsTest {
 
   @Test
   void anUndoingSeatsTheOldNodesAndReportsWhereTheHistoriesParted() {
-    cluster.make(new MapChange.Promote("a", "h", 0, List.of(), Map.of(2, 77L)));
+    cluster.make(promote("h"));
     cluster.make(new MapChange.Kept("a", fence().version(), 2, 100, /* fromEra= */ 0));
+    cluster.make(new MapChange.Kept("a", fence().version(), 3, 100, /* fromEra= */ 0));
+    cluster.make(dating());
     cluster.make(promote("a"));
+    cluster.make(new MapChange.Kept("a", fence().version(), 3, 99, /* fromEra= */ 0));
     cluster.make(new MapChange.Kept("a", fence().version(), 2, 150, /* fromEra= */ 0));
 
     assertThat(cluster.map.replicasOf(2)).hasSameElementsAs(nodes(1, 2, 3));
     assertThat(fence().place()).isEqualTo("h");
     assertThat(fence().group(2).orElseThrow().keptTo()).isEqualTo(100);
     assertThat(fence().group(2).orElseThrow().completeAtMillis()).isEqualTo(77);
+    assertThat(fence().group(3).orElseThrow().completeAtMillis()).isEqualTo(Fence.UNKNOWN);
+  }
+
+  @Test
+  void aGroupGetsItsTimeOnlyOnceItHasKeptSomething() {
+    cluster.make(new MapChange.Promote("a", "h", 0, List.of(), Map.of(2, 77L, 3, 77L)));
+    cluster.make(dating());
+    assertThat(fence().groups()).allMatch(it -> it.completeAtMillis() == Fence.UNKNOWN);
+
+    cluster.make(new MapChange.Kept("a", fence().version(), 2, 100, /* fromEra= */ 0));
+    cluster.make(new MapChange.Kept("a", fence().version(), 3, 0, /* fromEra= */ 0));
+    cluster.make(dating());
+
+    assertThat(fence().groups())
+        .extracting(Fence.Group::completeAtMillis)
+        .containsExactly(77L, Fence.UNKNOWN);
+  }
+
+  @Test
+  void aWaitingGroupIsTakenIfItsRecruitWouldCostItTheMajority() {
+    cluster.make(new MapChange.SwitchSite("a", "h")).settle();
+    cluster.make(new MapChange.SwitchSite("a", "a"));
+    Lineup atHost = cluster.map.group(2).assignment().lineup();
+    List<NodeId> seats = List.of(keepers.get(0), keepers.get(1), new NodeId(1));
+    cluster.make(
+        new MapChange.Moved(
+            2, new Lineup(atHost.generation() + 3, seats, new NodeId(2), atHost.wish())));
+    assertThat(cluster.map.replicasOf(2)).isEqualTo(seats);
+
+    cluster.make(new MapChange.Promote("a", "h", 0, List.of(), Map.of(), List.of(2, 3), Map.of()));
+
+    assertThat(fence().groups()).extracting(Fence.Group::group).containsExactly(2);
+    assertThat(cluster.map.replicasOf(2)).hasSameElementsAs(keepers);
   }
 
   @Test
@@ -291,6 +327,10 @@ class PromotionsTest {
 
   private Fence fence() {
     return Fences.of(cluster.map, "a").getLast();
+  }
+
+  private MapChange dating() {
+    return new MapChange.Promote("a", "h", fence().version(), List.of(), Map.of(2, 77L, 3, 77L));
   }
 
   private static MapChange promote(String to) {

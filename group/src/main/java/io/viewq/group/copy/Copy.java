@@ -19,12 +19,14 @@ import io.viewq.group.log.LogOutline;
 import io.viewq.group.log.Mark;
 import io.viewq.group.member.Deliverer;
 import io.viewq.group.message.Message.Attestation;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,6 +35,15 @@ import org.jspecify.annotations.Nullable;
  * brings it stable entries and snapshots, all on one thread.
  */
 public final class Copy implements Group {
+  /**
+   * A lag of this much or more, about 40 years, is not known. So whatever compares lags, in any
+   * release, takes such a copy for older than all others.
+   */
+  public static final long UNKNOWN_LAG_MILLIS = Duration.ofDays(15_000).toMillis();
+
+  /** From this level on, its journal has the machine's uptime. */
+  private static final int UPTIME_LEVEL = 4;
+
   /** How often the time of its last completeness is saved, once it has one. */
   private static final long SAVE_MILLIS = 10_000;
 
@@ -43,9 +54,15 @@ public final class Copy implements Group {
    * All that a copy uses of the world outside.
    *
    * @param thread runs a task on the copy's thread, later
+   * @param level gives the cluster's
    */
   public record Surroundings(
-      Clock clock, Journal journal, Executor thread, EntryMemory memory, Tuning tuning) {}
+      Clock clock,
+      Journal journal,
+      Executor thread,
+      EntryMemory memory,
+      Tuning tuning,
+      IntSupplier level) {}
 
   /**
    * Makes a copy of a replica that has stopped. See {@link Fenced}.
@@ -64,7 +81,13 @@ public final class Copy implements Group {
   private final Deliverer deliverer;
   private final Completeness completeness;
   private final DigestCheck digests = new DigestCheck();
+  private final IntSupplier level;
   private final long begunAtMillis;
+
+  /** The machine's uptime when the monotonic clock was at {@link #startMillis}. */
+  private final Optional<Clock.Uptime> startUptime;
+
+  private final long startMillis;
 
   private OptionalLong savedCompleteAtMillis;
   private long savedAtMillis;
@@ -91,6 +114,7 @@ public final class Copy implements Group {
     this.clock = world.clock();
     this.thread = world.thread();
     this.tuning = world.tuning();
+    this.level = world.level();
     this.journal = new DeliveringJournal(world.journal());
     this.application = application;
     Invariant.check(
@@ -114,15 +138,24 @@ public final class Copy implements Group {
             firstPosition);
 
     Optional<CopyRecord> found = CopyRecord.of(journal);
-    long wallLeadMillis = clock.wallMillis() - clock.monotonicMillis();
+    // A pause between these readings makes the copy look older, when it is read and when it is
+    // saved.
+    long beforeMillis = clock.monotonicMillis();
+    startUptime = clock.uptime();
+    startMillis = clock.monotonicMillis();
     begunAtMillis =
-        found.map(it -> it.begunAtMillis() - wallLeadMillis).orElse(clock.monotonicMillis());
+        found
+            .map(it -> beforeMillis - it.ageOf(it.begunAtMillis(), startUptime))
+            .orElse(startMillis);
     savedCompleteAtMillis =
-        found.map(it -> shift(it.completeAtMillis(), -wallLeadMillis)).orElse(completeAtMillis);
-    // A wall clock that has gone back would have it complete for a while to come.
-    completeness =
-        new Completeness(
-            savedCompleteAtMillis.stream().filter(it -> it <= clock.monotonicMillis()).findAny());
+        found
+            .map(
+                it ->
+                    it.completeAtMillis().stream()
+                        .map(millis -> beforeMillis - it.ageOf(millis, startUptime))
+                        .findAny())
+            .orElse(completeAtMillis);
+    completeness = new Completeness(savedCompleteAtMillis);
     isFaulty = found.filter(CopyRecord::isFaulty).isPresent();
     fenced = found.flatMap(CopyRecord::fenced);
     save();
@@ -157,7 +190,11 @@ public final class Copy implements Group {
     return completeness.completeAtMillis();
   }
 
-  /** Returns how long ago that was. If it has never been, that is since the copy was begun. */
+  /**
+   * Returns how long ago that was. If it has never been, that is since the copy was begun. After a
+   * reboot it is {@linkplain #UNKNOWN_LAG_MILLIS unknown}, until a source that knows has been
+   * reached.
+   */
   public long lagMillis() {
     return Math.max(0, clock.monotonicMillis() - completeAtMillis().orElse(begunAtMillis));
   }
@@ -396,7 +433,13 @@ public final class Copy implements Group {
                 begunAtMillis + wallLeadMillis,
                 shift(savedCompleteAtMillis, wallLeadMillis),
                 isFaulty,
-                fenced)
+                fenced,
+                startUptime
+                    .filter(_ -> level.getAsInt() >= UPTIME_LEVEL)
+                    .map(
+                        it ->
+                            new CopyRecord.Anchor(
+                                it.boot(), startMillis + wallLeadMillis - it.millis())))
             .encode());
   }
 

@@ -85,7 +85,8 @@ public final class HostedCopy implements KeptCopy {
                 node.log().journal(group),
                 node.threads().ordering(),
                 node.tuning().entries(),
-                node.tuning().replicas()),
+                node.tuning().replicas(),
+                () -> node.directory().map().level()),
             node.tap().applicationOfCopy(group, new ToOwnDispatcher(), store.checkpoint()),
             store.checkpoint(),
             completeAtMillis,
@@ -109,6 +110,7 @@ public final class HostedCopy implements KeptCopy {
   }
 
   /** See {@link io.viewq.api.backend.Backend#splitsOf}. For any thread. */
+  @Override
   public int splits() {
     return zones.owned().splits().size();
   }

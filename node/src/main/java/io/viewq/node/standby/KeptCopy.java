@@ -11,6 +11,9 @@ public interface KeptCopy {
 
   Copy copy();
 
+  /** Counts the splits that it and its ancestors have applied. */
+  int splits();
+
   /** Returns what other copies may take from it, unless that is nothing. */
   Optional<CopySource> asSource();
 

@@ -207,6 +207,7 @@ final class SiteCopies {
         copy.lagMillis(),
         feed.isWhole(),
         feed.donor().isPresent(),
-        feed.obstacle().orElse(""));
+        feed.obstacle().orElse(""),
+        feed.kept().splits());
   }
 }

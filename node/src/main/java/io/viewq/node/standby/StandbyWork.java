@@ -174,7 +174,8 @@ public final class StandbyWork {
   }
 
   private CopyState idleState(String site, int group) {
-    Copy copy = requireNonNull(copies.get(group)).copy();
+    KeptCopy kept = requireNonNull(copies.get(group));
+    Copy copy = kept.copy();
     return new CopyState(
         site,
         group,
@@ -182,7 +183,8 @@ public final class StandbyWork {
         copy.lagMillis(),
         !copy.isEmpty(),
         /* isCopying= */ false,
-        CopyState.KEPT);
+        CopyState.KEPT,
+        kept.splits());
   }
 
   private void answer(StandbyMessage request, Consumer<StandbyMessage> answer) {

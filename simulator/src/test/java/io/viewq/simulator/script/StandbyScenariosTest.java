@@ -139,18 +139,27 @@ final class StandbyScenariosTest {
   }
 
   @Test
-  void theLagOutlastsARestartOfTheKeepers() {
+  void theLagOutlastsARestartOfTheKeepersAndIsUnknownAfterARebootUntilTheSiteAnswers() {
     addStandby(10);
     cutTheUplink();
     story.runFor(ofSeconds(30));
-    story.reboot(D, E, F);
+    story.crash(D, E, F);
     story.start(D, E, F);
     story.runFor(ofSeconds(5));
 
     assertThat(HOST)
         .map(node -> standby.stateOf(node, GROUP).orElseThrow())
         .allMatch(copy -> copy.isWhole() && Math.abs(copy.lagMillis() - 35_000) < 1_500);
+
+    story.reboot(D, E, F);
+    story.start(D, E, F);
+    story.runFor(ofSeconds(5));
+    assertThat(HOST)
+        .map(node -> standby.stateOf(node, GROUP).orElseThrow())
+        .allMatch(copy -> copy.isWhole() && !copy.knowsLag());
+
     story.finish();
+    assertThat(HOST).allMatch(node -> standby.stateOf(node, GROUP).orElseThrow().knowsLag());
   }
 
   @Test
