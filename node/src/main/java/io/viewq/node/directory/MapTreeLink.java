@@ -149,12 +149,14 @@ final class MapTreeLink implements DirectoryLinks.Listener {
       case DirectoryFrame.Has(long version) -> {
         theirVersion = version;
         update();
-        if (version > 0 && version <= end.newest().version()) {
+        if (version > 0 && version <= end.newest().version() && !isOnlyToListen()) {
           compared();
         }
       }
       case DirectoryFrame.Gives _, DirectoryFrame.FromData _, DirectoryFrame.Permits _
           when isOnlyToListen() -> {}
+      case DirectoryFrame.AsksHeld _, DirectoryFrame.Holds _, DirectoryFrame.Answers _
+          when isGuest() -> {}
       case DirectoryFrame.Gives(long version, byte[] map) ->
           take(new Register.Content(version, map));
       case DirectoryFrame.Asks(long id, int _, Proposal proposal) when !mayPass(proposal) ->
@@ -193,19 +195,20 @@ final class MapTreeLink implements DirectoryLinks.Listener {
    * sender that has taken the present map dials again, with another hello.
    */
   private boolean mayPass(Proposal proposal) {
-    Introduction sender = link.introduction();
-    return !sender.name().equals(Introduction.GUEST)
+    return !isGuest()
         && (!(proposal.change() instanceof MapChange.Report)
-            || sender.directoryEra().orElse(Long.MAX_VALUE) >= end.directoryEra());
+            || link.introduction().directoryEra().orElse(Long.MAX_VALUE) >= end.directoryEra());
   }
 
   /**
    * A guest's key may be a removed node's. Only one from a later history has news for this node.
    */
   private boolean isOnlyToListen() {
-    Introduction sender = link.introduction();
-    return sender.name().equals(Introduction.GUEST)
-        && sender.directoryEra().orElse(0) <= end.directoryEra();
+    return isGuest() && link.introduction().directoryEra().orElse(0) <= end.directoryEra();
+  }
+
+  private boolean isGuest() {
+    return peer().equals(Introduction.GUEST);
   }
 
   private void tellHeld(long id, List<Integer> groups) {

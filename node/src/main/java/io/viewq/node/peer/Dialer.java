@@ -162,13 +162,14 @@ public final class Dialer {
     }
 
     private void greeted(Channel channel, Hello hello) {
+      Standing standing = identity.standingOf(hello);
       identity.check(channel, hello);
       if (!hello.from().equals(peer) || hello.purpose() != purpose) {
         throw new BadFrameException("the node there answers as " + hello.from());
       }
       isOver = true;
       identity.locator().reached(address, ip);
-      outcome.connected(new PeerConnection(loop, channel, hello, identity));
+      outcome.connected(new PeerConnection(loop, channel, hello, standing, identity));
     }
 
     private void failed(@Nullable Throwable cause) {

@@ -12,7 +12,12 @@ public final class PeerConnection {
   final Hello theirs;
   final PeerIdentity identity;
 
-  PeerConnection(IoLoop loop, Channel channel, Hello theirs, PeerIdentity identity) {
+  /** The peer's, from just before its hello was checked, so that no change of it is missed. */
+  final Standing standing;
+
+  PeerConnection(
+      IoLoop loop, Channel channel, Hello theirs, Standing standing, PeerIdentity identity) {
+    this.standing = standing;
     this.identity = identity;
     this.loop = loop;
     this.channel = channel;

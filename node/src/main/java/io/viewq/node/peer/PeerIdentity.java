@@ -86,7 +86,7 @@ public record PeerIdentity(
 
   /** The result means nothing unless the hello is admitted. */
   public Introduction introductionOf(Hello hello) {
-    boolean isGuest = isRemoved(hello.from()) || isNamesake(hello) || isTooOldAndMustHear(hello);
+    boolean isGuest = standingOf(hello).isGuest || isTooOldAndMustHear(hello);
     boolean isUnlisted = addressOf(hello.from()).isEmpty() && isFromBeforeARecovery(hello);
     return new Introduction(
         isGuest ? Introduction.GUEST : hello.from(),
@@ -112,9 +112,8 @@ public record PeerIdentity(
   /** Throws unless the hello is acceptable, and the channel's certificate is its sender's. */
   void check(Channel channel, Hello hello) {
     boolean isGuest = introductionOf(hello).name().equals(Introduction.GUEST);
-    Optional<Address> address = isGuest ? claimedAddress(hello) : addressOf(hello.from());
-    String objection =
-        tls == null ? null : tls.objectionTo(channel, hello.from(), address.orElse(null));
+    Optional<Address> address = addressOf(hello.from());
+    String objection = objectionToCertificate(channel, hello);
     if (objection == null && !isGuest && tellsOfRemoval(hello)) {
       removals.heard(hello.from(), map.get().find(self()), NANOSECONDS.toMillis(System.nanoTime()));
     }
@@ -134,6 +133,29 @@ public record PeerIdentity(
     }
   }
 
+  /** An address that the sender claims proves nothing, but is not believed without proof either. */
+  private @Nullable String objectionToCertificate(Channel channel, Hello hello) {
+    if (tls == null) {
+      return null;
+    }
+    if (!standingOf(hello).needsNameInCertificate()) {
+      return tls.objectionTo(channel, hello.from(), addressOf(hello.from()).orElse(null));
+    }
+    String toName = tls.objectionTo(channel, hello.from(), /* address= */ null);
+    return toName != null
+        ? toName
+        : claimedAddress(hello).map(it -> tls.objectionTo(channel, hello.from(), it)).orElse(null);
+  }
+
+  Standing standingOf(Hello hello) {
+    if (isRemoved(hello.from())) {
+      return Standing.REMOVED;
+    } else if (isNamesake(hello)) {
+      return Standing.NAMESAKE;
+    }
+    return addressOf(hello.from()).isPresent() ? Standing.LISTED : Standing.UNLISTED;
+  }
+
   /** A removal that the directory has since forgotten is void, so the sender must be up to date. */
   private boolean tellsOfRemoval(Hello hello) {
     return hello.to().equals(Hello.OUTCAST)
@@ -148,27 +170,48 @@ public record PeerIdentity(
     if (isTooOldAndMustHear(hello)) {
       return;
     }
-    if (addressOf(hello.from()).isEmpty()) {
-      requireNewcomer(hello);
+    if (isRemoved(hello.from()) && !isFromBeforeARecovery(hello)) {
+      throw new BadFrameException(whyRefused(Standing.REMOVED, hello));
     }
+    requireRightToLink(hello);
     checkLevels(hello);
     if (hello.purpose() != Purpose.DIRECTORY) {
       requireSameHistory(hello);
     }
   }
 
-  /** Throws if the directory has given the sender's name to a node at another address. */
-  public void requireOwnName(Hello hello) {
-    if (isNamesake(hello)) {
-      throw new BadFrameException(
-          "it calls itself %s, which is another node's name since the directory was recovered; see 'viewq status'"
-              .formatted(hello.from()));
+  /** Throws unless the present map lets the sender have a link of that purpose. */
+  public void requireRightToLink(Hello hello) {
+    Standing standing = standingOf(hello);
+    if (!standing.mayUse(hello.purpose())) {
+      throw new BadFrameException(whyRefused(standing, hello));
     }
+  }
+
+  /**
+   * The same for a link that is open. A directory link goes by what its peer was at the hello, so
+   * it also ends once that has become a guest.
+   */
+  void requireRightToKeepLink(Hello hello, Standing atHello) {
+    requireRightToLink(hello);
+    Standing standing = standingOf(hello);
+    if (standing.isGuest && standing != atHello) {
+      throw new BadFrameException(whyRefused(standing, hello));
+    }
+  }
+
+  private static String whyRefused(Standing standing, Hello hello) {
+    return switch (standing) {
+      case REMOVED -> hello.from() + " has been removed from the cluster";
+      case NAMESAKE ->
+          "it calls itself %s, which is another node's name since the directory was recovered; see 'viewq status'"
+              .formatted(hello.from());
+      case LISTED, UNLISTED -> "it calls itself " + hello.from();
+    };
   }
 
   /** Two histories may mean other groups and nodes by the same numbers. */
   private void requireSameHistory(Hello hello) {
-    requireOwnName(hello);
     if (hello.place().filter(it -> it.directoryEra() != map.get().directoryEra()).isPresent()) {
       throw new BadFrameException(
           "the directory has been recovered, and only one of %s and %s goes by its new map. If that lasts, see 'viewq status'"
@@ -223,7 +266,7 @@ public record PeerIdentity(
     if (!hello.to().equals(self())) {
       throw new BadFrameException("it takes %s for %s".formatted(self(), hello.to()));
     }
-    if (hello.from().equals(self())) {
+    if (hello.from().equals(self()) || hello.from().number() < 1) {
       throw new BadFrameException("it calls itself " + hello.from());
     }
   }
@@ -245,16 +288,6 @@ public record PeerIdentity(
       throw new BadFrameException(
           "%s runs viewq %s, which shares no level with this node's %s; upgrade one release at a time"
               .formatted(hello.from(), theirs.version(), own.version()));
-    }
-  }
-
-  /** A node that this map is too old to list may bring a newer one, and nothing else. */
-  private void requireNewcomer(Hello hello) {
-    if (isRemoved(hello.from()) && !isFromBeforeARecovery(hello)) {
-      throw new BadFrameException(hello.from() + " has been removed from the cluster");
-    }
-    if (hello.from().number() < 1 || hello.purpose() != Purpose.DIRECTORY) {
-      throw new BadFrameException("it calls itself " + hello.from());
     }
   }
 

@@ -89,6 +89,7 @@ public final class PeerLink {
   private final Channel channel;
   private final SocketWriter writer;
   private final Hello theirs;
+  private final Standing standingAtHello;
   private final PeerIdentity identity;
   private final PeerProcesses processes;
   private final Listener listener;
@@ -99,6 +100,8 @@ public final class PeerLink {
   private final Runnable checkRest = this::checkRest;
 
   private long checkedMapVersion;
+  // TLS keeps a closing channel active while it says goodbye, which the peer can hold up.
+  private boolean isOutOfMap;
   private Future<?> checks;
   private boolean isResting;
   private boolean isAmidFrame;
@@ -123,6 +126,7 @@ public final class PeerLink {
     this.channel = connection.channel;
     this.writer = new SocketWriter(channel);
     this.theirs = connection.theirs;
+    this.standingAtHello = connection.standing;
     this.identity = connection.identity;
     this.processes = connection.identity.processes();
     this.listener = listener;
@@ -322,6 +326,7 @@ public final class PeerLink {
       close(); // It was opened while its node had no heartbeat link, or that was another's.
       return;
     }
+    closeIfOutOfMap();
     if (listener.mayRest() && !isAmidFrame && !neverRests) {
       isResting = true;
       checks.cancel(false);
@@ -339,6 +344,23 @@ public final class PeerLink {
       send(0);
     }
     sentSinceCheck = false;
+  }
+
+  /** A new map can remove the peer, or after a recovery give its name to another node. */
+  private void closeIfOutOfMap() {
+    long version = identity.map().get().version();
+    if (version == checkedMapVersion) {
+      return;
+    }
+    checkedMapVersion = version;
+    try {
+      identity.requireRightToKeepLink(theirs, standingAtHello);
+    } catch (BadFrameException e) {
+      LOG.info("closing the {} connection with {}: {}", theirs.purpose(), peer(), e.getMessage());
+      flush(); // It may hold the map that tells the peer why.
+      close();
+      isOutOfMap = true;
+    }
   }
 
   private boolean isData() {
@@ -378,7 +400,12 @@ public final class PeerLink {
     @Override
     protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> out) {
       silentMillis = 0;
-      requireSameName();
+      if (theirs.purpose() != Purpose.DIRECTORY) {
+        closeIfOutOfMap(); // A directory link lasts until the next check, to pass the map on.
+      }
+      if (isOutOfMap) {
+        in.skipBytes(in.readableBytes());
+      }
       while (channel.isActive() && in.readableBytes() >= Integer.BYTES) {
         int bytes = in.getInt(in.readerIndex());
         if (isSignal(bytes)) {
@@ -405,15 +432,6 @@ public final class PeerLink {
           endRest();
           listener.received(PeerLink.this, in.nioBuffer(start, bytes));
         }
-      }
-    }
-
-    /** After a recovery of the directory, a new map can give the peer's name to another node. */
-    private void requireSameName() {
-      long version = identity.map().get().version();
-      if (version != checkedMapVersion && theirs.purpose() != Purpose.DIRECTORY) {
-        checkedMapVersion = version;
-        identity.requireOwnName(theirs);
       }
     }
 

@@ -97,6 +97,7 @@ public final class PeerPort implements AutoCloseable {
   }
 
   private void greeted(Channel channel, Hello hello) {
+    Standing standing = identity.standingOf(hello);
     try {
       identity.check(channel, hello);
     } catch (BadFrameException refusal) {
@@ -104,16 +105,16 @@ public final class PeerPort implements AutoCloseable {
       throw refusal;
     }
     strangers.remove(channel);
-    if (channel.remoteAddress() instanceof InetSocketAddress source) {
+    if (standing == Standing.LISTED && channel.remoteAddress() instanceof InetSocketAddress source) {
       identity
           .addressOf(hello.from())
           .ifPresent(peer -> identity.locator().calledFrom(peer, source.getAddress()));
     }
     Acceptor acceptor = acceptors.apply(hello.purpose());
-    var _ = channel.deregister().addListener(_ -> move(channel, hello, acceptor));
+    var _ = channel.deregister().addListener(_ -> move(channel, hello, standing, acceptor));
   }
 
-  private void move(Channel channel, Hello hello, Acceptor acceptor) {
+  private void move(Channel channel, Hello hello, Standing standing, Acceptor acceptor) {
     IoLoop target = acceptor.loop();
     Runnable arrive =
         () -> {
@@ -123,7 +124,7 @@ public final class PeerPort implements AutoCloseable {
           }
           // A reset may show only when the answer is written, which then closes the channel.
           if (channel.isActive()) {
-            acceptor.accept().accept(new PeerConnection(target, channel, hello, identity));
+            acceptor.accept().accept(new PeerConnection(target, channel, hello, standing, identity));
           }
         };
     var _ = target.netty().register(channel).addListener(_ -> target.execute(arrive));

@@ -63,7 +63,7 @@ final class ProcessDirectory {
   /** Whether a link that the other has would outlast this one's present map. */
   boolean takesNameOf(ProcessDirectory other) {
     try {
-      identity.requireOwnName(other.identity.hello(config.self(), Purpose.DATA));
+      identity.requireRightToLink(other.identity.hello(config.self(), Purpose.DATA));
       return true;
     } catch (BadFrameException _) {
       return false;
