@@ -1,5 +1,6 @@
 package io.viewq.api;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -69,6 +70,8 @@ final class FakeBackend implements Backend {
   final AtomicInteger askedForReplicas = new AtomicInteger();
   volatile CompletableFuture<Snapshot> frozen =
       CompletableFuture.completedFuture(new MemoryStore().snapshot());
+
+  volatile Administration administration;
 
   Call nextCall() throws InterruptedException {
     Call call = calls.poll(TestPorts.PATIENCE_SECONDS, SECONDS);
@@ -142,7 +145,7 @@ final class FakeBackend implements Backend {
 
   @Override
   public Administration administration() {
-    throw new UnsupportedOperationException("it has no directory");
+    return requireNonNull(administration, "it has no directory");
   }
 
   /** Returns the longest wait that the node reports for the group, or for any of its zones. */

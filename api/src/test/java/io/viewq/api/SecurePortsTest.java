@@ -5,6 +5,7 @@ import static io.viewq.api.NativeSocket.read;
 import static io.viewq.api.TestPorts.eventually;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import io.netty.buffer.ByteBuf;
@@ -13,6 +14,7 @@ import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
 import io.viewq.api.HttpSocket.Answer;
+import io.viewq.api.backend.Administration;
 import io.viewq.api.binary.FirstToken;
 import io.viewq.api.connection.PortLimits;
 import io.viewq.cluster.config.Address;
@@ -26,6 +28,8 @@ import io.viewq.cluster.security.Role;
 import io.viewq.cluster.security.SecureDirectory;
 import io.viewq.cluster.security.TokenGrant;
 import io.viewq.cluster.security.TokenIssuer;
+import io.viewq.cluster.topology.ProposalResult;
+import io.viewq.cluster.topology.Topology;
 import io.viewq.group.detector.Waits;
 import io.viewq.protocol.Framing;
 import io.viewq.protocol.ZoneTable;
@@ -38,16 +42,24 @@ import io.viewq.protocol.wire.TaskInfo;
 import io.viewq.service.Caller;
 import io.viewq.service.holders.HolderCommands;
 import java.io.IOException;
+import java.io.InputStream;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.net.InetAddress;
 import java.net.Socket;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.regex.Pattern;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLSocket;
 import org.junit.jupiter.api.AfterEach;
@@ -56,6 +68,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class SecurePortsTest {
@@ -110,6 +123,77 @@ class SecurePortsTest {
     }
     assertThat(client.get("/v1/cluster", "Authorization: Bearer a.b.c").status()).isEqualTo(401);
     assertThat(node.backend.calls).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          /v1/node/backup/0          | {"copy": true}
+          /v1/node/backed-up         | {"sites": [{"site": "", "age_ms": 0}]}
+          /v1/node/gap               | {"group": 0, "after": 0}
+          /v1/node/forgotten/discard | {}
+          """)
+  void aNodeThatHasMissedARevocationDoesNothingForThatAdmin(String path, String body)
+      throws IOException {
+    open(MANY, LONG);
+    TokenGrant admin = TokenGrant.of(Role.ADMIN, "ada");
+    Topology present = Topology.of(NodeFile.read(home).cluster()).withRevoked(List.of(admin.id()));
+    List<String> deeds = new CopyOnWriteArrayList<>();
+    InvocationHandler directory =
+        (_, method, _) -> {
+          deeds.add(method.getName());
+          return CompletableFuture.completedFuture(new ProposalResult.Accepted(present));
+        };
+    node.backend.administration =
+        (Administration)
+            Proxy.newProxyInstance(
+                getClass().getClassLoader(), new Class<?>[] {Administration.class}, directory);
+
+    assertThat(post(https(), admin, path, body)).isEqualTo(401);
+    assertThat(deeds).containsOnly("propose");
+  }
+
+  @Test
+  void onlyAnAdminOfAllZonesMayPostToANodeOrTheCluster() throws IOException {
+    open(MANY, LONG);
+    String specification;
+    try (InputStream in = ClientPorts.class.getResourceAsStream("/web/openapi.yaml")) {
+      specification = new String(in.readAllBytes(), StandardCharsets.UTF_8);
+    }
+    List<String> paths =
+        Pattern.compile("(/v1/(node|cluster)/\\S+):\\s+post:")
+            .matcher(specification)
+            .results()
+            .map(it -> it.group(1).replaceAll("\\{\\w+}", "0"))
+            .toList();
+    Set<Role> lesser = EnumSet.complementOf(EnumSet.of(Role.ADMIN));
+    HttpSocket client = https();
+
+    assertThat(paths).hasSizeGreaterThanOrEqualTo(9);
+    for (TokenGrant grant :
+        List.of(TokenGrant.of(lesser, "w"), TokenGrant.of(Role.ADMIN, "w").atSite("wh"))) {
+      for (String path : paths) {
+        assertThat(post(client, grant, path, "{}")).as(path).isEqualTo(403);
+      }
+    }
+  }
+
+  @Test
+  void oneTokensWaitingClaimsKeepNoOtherTokenOut() throws Exception {
+    int seats = 16;
+    open(new PortLimits(seats, 1 << 20, 1 << 20, LONG, MANY, LONG, MANY, MANY));
+    for (int i = 0; i < seats; i++) {
+      https().send(waitingClaim(TokenGrant.of(Role.DEVICE, "greedy")));
+      node.backend.nextCall();
+    }
+
+    for (String name : List.of("robot-1", "robot-2")) {
+      https().send(waitingClaim(TokenGrant.of(Role.DEVICE, name)));
+      assertThat(node.backend.nextCall().request().toString()).contains(name);
+    }
+    assertThatThrownBy(() -> https().get("/live")).isInstanceOf(IOException.class);
   }
 
   @Test
@@ -553,9 +637,16 @@ class SecurePortsTest {
   }
 
   private static int recover(HttpSocket client, TokenGrant grant) throws IOException {
+    return post(client, grant, "/v1/node/recover", "{}");
+  }
+
+  private static int post(HttpSocket client, TokenGrant grant, String path, String body)
+      throws IOException {
     String authorization = "authorization: bearer " + issuer.issue(grant);
     return client
-        .send(HttpSocket.head("POST /v1/node/recover", authorization, "Content-Length: 2") + "{}")
+        .send(
+            HttpSocket.head("POST " + path, authorization, "Content-Length: " + body.length())
+                + body)
         .receive()
         .status();
   }

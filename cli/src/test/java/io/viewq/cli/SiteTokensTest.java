@@ -144,8 +144,44 @@ class SiteTokensTest extends InProcessClusterScenario {
   }
 
   @Test
-  void aSiteWhoseNameBeginsAnothersHasNoTokenOfItsOwn() throws Exception {
+  void aSitesTokenEndsAtASiteThatIsAddedWithinIt() throws Exception {
+    serve(1, "--sites=wh01", "--replicas=1", "--groups=1", "--site-groups=1");
+    List.of("wh01-dock", "wh01-annexe", "wh01-annex-kept").forEach(cluster::enqueue);
+    String earlier = succeed(token("--role=supervisor --site=wh01")).out();
+    String cursor = Json.MAPPER.readTree(get(1, "/v1/events", earlier)).required("next").asString();
+
+    succeed(cluster.viewq("cluster add " + cluster.address(2) + " --site=wh01-annex"));
+    cluster.install(2, cluster.files());
+    cluster.start(2);
+    succeed(cluster.viewq("cluster wait"));
+    List.of("wh01-annex", "wh01-annex-dock", "wh01-annex-kept", "wh01-dock")
+        .forEach(cluster::enqueue);
+
+    assertThat(zonesAt("/v1/events?after=" + cursor, earlier)).containsOnly("wh01-dock");
+    for (String local : List.of(earlier, succeed(token("--role=supervisor --site=wh01")).out())) {
+      assertThat(List.of("wh01-dock", "wh01-annex", "wh01-annex-dock", "wh01-annex-kept"))
+          .map(zone -> statusIn(zone, local))
+          .containsExactly(200, 403, 403, 403);
+      for (String path : List.of("/v1/queues", "/v1/events")) {
+        assertThat(zonesAt(path, local)).as(path).containsOnly("wh01-dock", "wh01-annexe");
+        assertThat(zonesAt(path + "?zone_prefix=wh01-a", local)).containsOnly("wh01-annexe");
+      }
+      assertThat(get(1, "/metrics", local) + get(2, "/metrics", local))
+          .contains("zone=\"wh01-dock\"")
+          .doesNotContain("zone=\"wh01-annex\"", "zone=\"wh01-annex-");
+    }
+    String inner = succeed(token("--role=device --site=wh01-annex")).out();
+    assertThat(statusIn("wh01-annex-dock", inner)).isEqualTo(200);
+  }
+
+  @Test
+  void besideEarlierReleasesASiteWithAnotherWithinItHasNoTokenOfItsOwn() throws Exception {
     cluster.init(2, "--sites=wh01,wh01-annex", "--replicas=1");
+    for (String node : List.of("n1", "n2")) {
+      Path settings = cluster.files().resolve(node).resolve("node.toml");
+      Files.writeString(
+          settings, Files.readString(settings).replaceAll("first_level = \\d+", "first_level = 3"));
+    }
 
     assertRefused(token("--role=device --site=wh01"), "also work at wh01-annex");
     succeed(token("--role=device --site=wh01-annex"));

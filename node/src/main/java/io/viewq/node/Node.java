@@ -16,6 +16,7 @@ import io.viewq.cluster.security.NodeSecurity;
 import io.viewq.cluster.security.Renewal;
 import io.viewq.cluster.security.TokenVerifier;
 import io.viewq.cluster.topology.Member;
+import io.viewq.cluster.topology.SiteNames;
 import io.viewq.group.Clock;
 import io.viewq.group.View;
 import io.viewq.loop.IoLoop;
@@ -368,6 +369,7 @@ public final class Node implements AutoCloseable {
 
   private RevocationCheck followRevocations(TokenVerifier tokens) {
     directory.watch(map -> tokens.revoke(map.revoked()));
+    directory.watch(map -> tokens.setSites(SiteNames.withThoseUnderWay(map)));
     RevocationCheck revocations = new RevocationCheck(directory, tokens);
     directory.setRevocations(revocations);
     return revocations;

@@ -172,16 +172,14 @@ final class NodeBackend implements Backend {
     } else if (request.hasReadEvents()) {
       readEvents(request, caller, this::readZonesEvents);
     } else {
-      rerouter.submit(valid, caller);
+      Resume.Builder logged = request.getResume().toBuilder().clearInnerSites();
+      rerouter.submit(ValidRequest.ofNode(request.toBuilder().setResume(logged).build()), caller);
     }
   }
 
   /** A token's limits narrow only the prefix, so it is this that keeps it out of other groups. */
   private boolean mayConcernItsGroup(Resume resume) {
-    return router
-        .zones()
-        .groupsWithPrefix(ZonePrefix.of(resume.getZonePrefix(), resume.getWithSiteZone()))
-        .contains(resume.getGroup());
+    return router.zones().groupsWithPrefix(ZonePrefix.of(resume)).contains(resume.getGroup());
   }
 
   private static boolean isAboutQuarantine(Request request) {

@@ -2,6 +2,7 @@ package io.viewq.node;
 
 import io.viewq.cluster.config.ConfigException;
 import io.viewq.cluster.config.NodeFile;
+import io.viewq.cluster.security.NodeSecurity;
 import io.viewq.cluster.topology.Topology;
 import io.viewq.node.directory.FoundingRecord;
 import io.viewq.node.directory.MapSeed;
@@ -14,6 +15,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Optional;
 
 /**
@@ -55,11 +57,14 @@ public record NodePlaces(Path home, Path state, Path data) {
       return;
     }
     try {
-      DurableFiles.createDirectories(state);
+      DurableFiles.createDirectories(
+          state,
+          PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
       if (Files.isSameFile(state, home)) {
         return;
       }
       claimState(owner);
+      NodeSecurity.eraseTicketKeysIn(home);
       String cluster = owner.clusterId();
       if (FoundingRecord.groupsIn(state, cluster).isEmpty()
           && !FoundingRecord.groupsIn(home, cluster).isEmpty()) {

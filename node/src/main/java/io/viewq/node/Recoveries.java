@@ -35,6 +35,11 @@ record Recoveries(Host host, Directory directory, int directoryGroup) {
 
   CompletableFuture<RecoveryResult> carryOut(RecoveryOrder order) {
     if (directory.map().level() >= EraGrant.LEVEL) {
+      directory
+          .map()
+          .dataGroups()
+          .filter(group -> order.consentFor(group).isPresent())
+          .forEach(group -> directory.recoveryTokens().note(group, order.token()));
       return lendAndVouch(order);
     }
     Map<Integer, String> refusals = new TreeMap<>();

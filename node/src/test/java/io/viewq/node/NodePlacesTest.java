@@ -9,6 +9,7 @@ import io.viewq.storage.identity.Owner;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.BeforeEach;
@@ -33,6 +34,17 @@ class NodePlacesTest {
     assertThat(places().data()).isEqualTo(state.resolve("data"));
     Files.createDirectory(home.resolve("data"));
     assertThat(places().data()).isEqualTo(home.resolve("data"));
+  }
+
+  @Test
+  void theRecordsArePrivateAndNoTicketKeyStaysBehindInTheHome() throws IOException {
+    Files.writeString(home.resolve("tickets.key"), "secret");
+
+    places().bringStateUpToDate(FIRST);
+
+    assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(state)))
+        .isEqualTo("rwx------");
+    assertThat(home.resolve("tickets.key")).doesNotExist();
   }
 
   @Test

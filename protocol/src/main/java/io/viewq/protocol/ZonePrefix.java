@@ -3,17 +3,24 @@ package io.viewq.protocol;
 import io.viewq.protocol.wire.ReadEvents;
 import io.viewq.protocol.wire.Resume;
 import io.viewq.protocol.wire.Search;
+import java.util.List;
 
 /**
  * The zones whose names begin with some text. A site's zones also include one that is just its
- * name.
+ * name, and may leave out those of the sites within it.
  */
 public final class ZonePrefix {
   private final String text;
   private final String stem;
+  private final List<String> innerSites;
 
   private ZonePrefix(String text, boolean withSiteZone) {
+    this(text, withSiteZone, List.of());
+  }
+
+  private ZonePrefix(String text, boolean withSiteZone, List<String> innerSites) {
     this.text = text;
+    this.innerSites = innerSites;
     this.stem = withSiteZone && text.endsWith("-") ? text.substring(0, text.length() - 1) : text;
   }
 
@@ -30,11 +37,22 @@ public final class ZonePrefix {
   }
 
   public static ZonePrefix of(Search search) {
-    return new ZonePrefix(search.getZonePrefix(), search.getWithSiteZone());
+    return new ZonePrefix(
+        search.getZonePrefix(), search.getWithSiteZone(), search.getInnerSitesList());
   }
 
   public static ZonePrefix of(ReadEvents read) {
-    return new ZonePrefix(read.getZonePrefix(), read.getWithSiteZone());
+    return new ZonePrefix(read.getZonePrefix(), read.getWithSiteZone(), read.getInnerSitesList());
+  }
+
+  public static ZonePrefix of(Resume resume) {
+    return new ZonePrefix(
+        resume.getZonePrefix(), resume.getWithSiteZone(), resume.getInnerSitesList());
+  }
+
+  /** Returns it without the zones of those sites, in place of any that it left out before. */
+  public ZonePrefix without(List<String> sites) {
+    return new ZonePrefix(text, hasSiteZone(), sites);
   }
 
   public String text() {
@@ -47,10 +65,14 @@ public final class ZonePrefix {
   }
 
   public boolean covers(String zone) {
-    return zone.startsWith(text) || zone.equals(stem);
+    return (zone.startsWith(text) || zone.equals(stem)) && !isOfInnerSite(zone);
   }
 
-  /** Whether it covers every zone that the other does. */
+  private boolean isOfInnerSite(String zone) {
+    return !innerSites.isEmpty() && innerSites.stream().anyMatch(it -> Zones.isWithin(zone, it));
+  }
+
+  /** Whether it covers every zone that the other does. It must itself leave out no site. */
   public boolean includes(ZonePrefix other) {
     return covers(other.stem) && other.text.startsWith(text);
   }
@@ -70,15 +92,26 @@ public final class ZonePrefix {
   }
 
   public Resume.Builder setIn(Resume.Builder resume) {
-    return resume.setZonePrefix(text).setWithSiteZone(hasSiteZone());
+    return resume
+        .setZonePrefix(text)
+        .setWithSiteZone(hasSiteZone())
+        .clearInnerSites()
+        .addAllInnerSites(innerSites);
   }
 
   public Search.Builder setIn(Search.Builder search) {
-    return search.setZonePrefix(text).setWithSiteZone(hasSiteZone());
+    return search
+        .setZonePrefix(text)
+        .setWithSiteZone(hasSiteZone())
+        .clearInnerSites()
+        .addAllInnerSites(innerSites);
   }
 
   public ReadEvents.Builder setIn(ReadEvents.Builder read) {
-    return read.setZonePrefix(text).setWithSiteZone(hasSiteZone());
+    return read.setZonePrefix(text)
+        .setWithSiteZone(hasSiteZone())
+        .clearInnerSites()
+        .addAllInnerSites(innerSites);
   }
 
   @Override

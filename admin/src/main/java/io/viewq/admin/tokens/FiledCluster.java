@@ -6,9 +6,11 @@ import io.viewq.cluster.config.ClusterConfig;
 import io.viewq.cluster.config.ClusterDirectory;
 import io.viewq.cluster.config.ConfigException;
 import io.viewq.cluster.config.NodeFile;
+import io.viewq.cluster.config.Origin;
 import io.viewq.cluster.security.RevocationText;
 import io.viewq.cluster.security.TokenGrant;
 import io.viewq.cluster.security.TokenVerifier;
+import io.viewq.cluster.topology.SiteNames;
 import io.viewq.cluster.topology.Topology;
 import io.viewq.group.NodeId;
 import io.viewq.protocol.Zones;
@@ -22,16 +24,23 @@ import java.util.TreeSet;
 import java.util.function.Consumer;
 
 /** What the directory from {@code init} knows of its cluster that bears on a new token. */
-public record FiledCluster(SortedSet<String> sites, RevokedTokens revoked) {
+public record FiledCluster(SortedSet<String> sites, RevokedTokens revoked, int level) {
+  /** Nodes of earlier releases let a site's token into the sites within that one. */
+  private static final int INNER_SITES_LEVEL = 4;
+
   /** Reads the nodes' settings and maps there, and warns of those that cannot be read. */
   public static FiledCluster in(Path directory, Consumer<String> warn) throws IOException {
     SortedSet<String> sites = new TreeSet<>();
     Optional<String> clusterId = Optional.empty();
+    int firstLevel = 0;
     for (NodeId node : ClusterDirectory.nodesIn(directory)) {
       try {
         ClusterConfig settings = NodeFile.read(directory.resolve(node.toString())).cluster();
         sites.addAll(settings.firstSites().sizes().keySet());
         clusterId = Optional.of(settings.name());
+        if (settings.origin() instanceof Origin.Founding founding) {
+          firstLevel = founding.level();
+        }
       } catch (ConfigException e) {
         warn.accept(String.valueOf(e.getMessage()));
       }
@@ -40,13 +49,11 @@ public record FiledCluster(SortedSet<String> sites, RevokedTokens revoked) {
         clusterId.isEmpty()
             ? List.of()
             : FiledMaps.of(Optional.of(directory), clusterId.get(), warn).maps();
-    for (Topology map : maps) {
-      map.sites().forEach(site -> sites.add(site.name()));
-      map.sitesUnderWay().forEach(site -> sites.add(site.name()));
-    }
+    maps.forEach(map -> sites.addAll(SiteNames.withThoseUnderWay(map)));
     return new FiledCluster(
         sites,
-        RevocationText.readAll(maps.stream().flatMap(map -> map.revoked().stream()).toList()));
+        RevocationText.readAll(maps.stream().flatMap(map -> map.revoked().stream()).toList()),
+        maps.stream().mapToInt(Topology::level).reduce(firstLevel, Math::max));
   }
 
   /** Dates a grant after the revocations of its name, even if this machine's clock is behind. */
@@ -65,10 +72,10 @@ public record FiledCluster(SortedSet<String> sites, RevokedTokens revoked) {
                   sites.isEmpty() ? "nor of any other" : "only of " + String.join(", ", sites)));
     }
     for (String other : sites) {
-      if (!other.equals(site) && Zones.isWithin(other, site)) {
+      if (level < INNER_SITES_LEVEL && !other.equals(site) && Zones.isWithin(other, site)) {
         throw CommandException.usage(
-            "a token for the site %1$s would also work at %2$s, whose zones' names begin alike. Give --zones with a prefix such as %1$s-"
-                .formatted(site, other));
+            "below level %3$d, a token for the site %1$s may also work at %2$s, whose zones' names begin alike. Raise the level with 'viewq cluster upgrade', or give --zones with a longer prefix, such as %1$s-dock"
+                .formatted(site, other, INNER_SITES_LEVEL));
       }
     }
     return grant.atSite(site);

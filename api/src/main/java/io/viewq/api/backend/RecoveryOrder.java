@@ -13,13 +13,26 @@ import java.util.Optional;
  *     shown. If it is absent, the word is for all groups and the directory
  * @param mayStartEmpty see {@link Consent#mayStartEmpty}
  * @param backupHolders by group, the node outside it that has set aside the copy to go on from
+ * @param token the operator's, as in a {@link io.viewq.cluster.topology.Proposal}
  */
 public record RecoveryOrder(
     Optional<Map<Integer, Mark>> leastEnds,
     boolean mayStartEmpty,
-    Map<Integer, NodeId> backupHolders) {
+    Map<Integer, NodeId> backupHolders,
+    String token) {
+  public RecoveryOrder(
+      Optional<Map<Integer, Mark>> leastEnds,
+      boolean mayStartEmpty,
+      Map<Integer, NodeId> backupHolders) {
+    this(leastEnds, mayStartEmpty, backupHolders, "");
+  }
+
   public RecoveryOrder(Optional<Map<Integer, Mark>> leastEnds, boolean mayStartEmpty) {
     this(leastEnds, mayStartEmpty, Map.of());
+  }
+
+  public RecoveryOrder by(String operatorsToken) {
+    return new RecoveryOrder(leastEnds, mayStartEmpty, backupHolders, operatorsToken);
   }
 
   /** Returns the part of it that concerns that group. */

@@ -14,6 +14,7 @@ import io.viewq.group.Invariant;
 import io.viewq.loop.SharedBudget;
 import io.viewq.protocol.Payloads;
 import io.viewq.protocol.Replies;
+import io.viewq.protocol.wire.Bearer;
 import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.protocol.wire.FailureCause;
 import io.viewq.protocol.wire.Reply;
@@ -544,6 +545,7 @@ public abstract class ClientConnection extends ChannelInboundHandlerAdapter {
     if (isStranger != gate.isStranger()) {
       isStranger = !isStranger;
       seat.setStranger(isStranger);
+      seat.setOwner(isStranger ? null : gate.bearer().map(Bearer::getName).orElse(null));
     }
     if (isStranger && hasTakenRequest) {
       seat.setAnswered(!owesReplies());
@@ -556,7 +558,8 @@ public abstract class ClientConnection extends ChannelInboundHandlerAdapter {
   private void giveWay() {
     if (channel.isOpen()) {
       var _ = channel.pipeline().firstContext().close();
-      drop(isStranger ? Drop.NO_TOKEN_WHEN_FULL : Drop.IDLE_WHEN_FULL);
+      Drop ofClient = owesReplies() ? Drop.TOO_MANY_CONNECTIONS : Drop.IDLE_WHEN_FULL;
+      drop(isStranger ? Drop.NO_TOKEN_WHEN_FULL : ofClient);
     }
   }
 

@@ -30,6 +30,9 @@ import org.slf4j.LoggerFactory;
  * none it gets that of an idle connection, such as a client's standby, or is turned away. This runs
  * on the one thread that accepts for all ports.
  *
+ * <p>Busy connections give way like idle ones while one token's name has nearly all the seats, so
+ * that no single client can keep all others out.
+ *
  * <p>In a herd, each newcomer would so lose its seat to the next before it could show its token. So
  * up to half of the strangers are <em>sheltered</em> for their first seconds.
  *
@@ -69,6 +72,9 @@ final class ConnectionSlots extends ChannelInboundHandlerAdapter {
   /** One search for an idle connection looks at this many, and the next goes on from there. */
   private static final int MOST_SEARCHED = 256;
 
+  /** One token's name keeps all the seats but one in so many, when newcomers find none. */
+  private static final int SEATS_PER_ONE_LEFT = 8;
+
   /** A newcomer is let in before the stranger's own thread has closed that, and both are files. */
   private static final int MAX_LEAVING = 128;
 
@@ -89,7 +95,10 @@ final class ConnectionSlots extends ChannelInboundHandlerAdapter {
   private final SequencedSet<Seat> strangers = new LinkedHashSet<>();
   private final SequencedSet<Seat> sheltered = new LinkedHashSet<>();
   private int leaving;
+  // The last to take a seat while it had over half of them.
+  private @Nullable Long largestOwner;
   private final Map<Object, Integer> strangersByAddress = new HashMap<>();
+  private final Map<Long, Integer> seatsByOwner = new HashMap<>();
   private final Map<Step, Slowest> slowest = new HashMap<>();
 
   /** Getting as far as the end of the handshake, or else the token, in a crowd or anywhere. */
@@ -176,7 +185,11 @@ final class ConnectionSlots extends ChannelInboundHandlerAdapter {
       if (next == null || leaving >= MAX_LEAVING) {
         return null;
       }
-      next.noteSentAway();
+      if (next.isBusy && next.owner != null) {
+        refused.run(); // It may be a holder's.
+      } else {
+        next.noteSentAway();
+      }
       next.evict();
     }
     seats.take(1);
@@ -192,7 +205,16 @@ final class ConnectionSlots extends ChannelInboundHandlerAdapter {
             || (nowNanos - stranger.takenNanos < SHELTER_NANOS
                 && strangers.size() + sheltered.size() < taken.size() / 4);
     Seat idle = isSpared ? nextIdle(nowNanos) : null;
-    return idle != null ? idle : stranger;
+    Seat other = isSpared && idle == null ? nextOverItsShare() : idle;
+    return other != null ? other : stranger;
+  }
+
+  private @Nullable Seat nextOverItsShare() {
+    int share = taken.size() - taken.size() / SEATS_PER_ONE_LEFT;
+    Long largest = largestOwner;
+    return largest == null || seatsByOwner.getOrDefault(largest, 0) <= share
+        ? null
+        : taken.stream().filter(seat -> largest.equals(seat.owner)).findFirst().orElse(null);
   }
 
   private @Nullable Seat nextIdle(long nowNanos) {
@@ -254,6 +276,9 @@ final class ConnectionSlots extends ChannelInboundHandlerAdapter {
 
     /** Null until the handshake has ended. */
     private @Nullable Long handshakeNanos;
+
+    /** The digest of the name in its last good token. */
+    private @Nullable Long owner;
 
     private boolean seeksShelter;
     private Runnable closer = () -> {};
@@ -364,6 +389,19 @@ final class ConnectionSlots extends ChannelInboundHandlerAdapter {
       }
     }
 
+    /** Takes the digest of a token's name, or null once the seat counts for none. */
+    void setOwner(@Nullable Long name) {
+      synchronized (ConnectionSlots.this) {
+        if (owner != null) {
+          seatsByOwner.computeIfPresent(owner, (_, count) -> count == 1 ? null : count - 1);
+        }
+        owner = isEvicted || isVacated ? null : name;
+        if (owner != null && seatsByOwner.merge(owner, 1, Integer::sum) > taken.size() / 2) {
+          largestOwner = owner;
+        }
+      }
+    }
+
     private void unlist() {
       if (strangers.remove(this) || sheltered.remove(this)) {
         strangersByAddress.computeIfPresent(address, (_, count) -> count == 1 ? null : count - 1);
@@ -374,6 +412,7 @@ final class ConnectionSlots extends ChannelInboundHandlerAdapter {
       unlist();
       taken.remove(this);
       isEvicted = true;
+      setOwner(null);
       leaving++;
       seats.giveBack(1);
       closer.run();
@@ -382,6 +421,7 @@ final class ConnectionSlots extends ChannelInboundHandlerAdapter {
     private void vacate() {
       synchronized (ConnectionSlots.this) {
         isVacated = true;
+        setOwner(null);
         taken.remove(this);
         unlist();
         if (isEvicted) {

@@ -31,6 +31,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 
 /** Hands out frozen groups, a chunk for each request, so that the reader sets the pace. */
 final class BackupPages {
@@ -208,15 +209,17 @@ final class BackupPages {
             });
   }
 
-  /** Only the reader knows that a backup is whole and on its disk. */
-  Response noteFinished(byte[] body) throws InvalidRequestException {
+  /** Only the reader knows that a backup is whole and on its disk. Returns what notes that. */
+  Supplier<Response> readFinished(byte[] body) throws InvalidRequestException {
     List<Finished> sites = JsonBody.read(body, ALL_FINISHED, new ArrayList<>());
     if (sites.stream().anyMatch(it -> it.ageMillis < 0)) {
       throw InvalidRequestException.invalid(
           "`age_ms` is negative. Give how long ago the backup began.");
     }
-    sites.forEach(it -> backend.administration().noteBackup(it.site, it.ageMillis));
-    return Response.ok(_ -> {});
+    return () -> {
+      sites.forEach(it -> backend.administration().noteBackup(it.site, it.ageMillis));
+      return Response.ok(_ -> {});
+    };
   }
 
   /** Fails if the work takes too long, and then gives its result to {@code late}. */

@@ -75,9 +75,7 @@ final class DirectoryPages {
                             .put("address", it.address().toString()))));
   }
 
-  CompletableFuture<Response> change(Received received, Target target, Gate gate)
-      throws InvalidRequestException {
-    target.allowOnly(List.of());
+  CompletableFuture<Response> change(Received received, Gate gate) throws InvalidRequestException {
     Proposal proposal;
     try {
       proposal = read(received.body());

@@ -33,9 +33,6 @@ public final class HttpApi {
   private static final List<String> ZONES = List.of("v1", "zones");
   private static final List<String> GROUPS = List.of("v1", "node", "groups");
 
-  private static final List<String> BACKUP = List.of("v1", "node", "backup");
-  private static final List<String> CHUNKS = List.of("v1", "node", "chunks");
-
   private static final Set<String> HOLDERS_VERBS =
       Set.of("complete", "requeue", "extend", "resolve");
 
@@ -53,14 +50,10 @@ public final class HttpApi {
   private final String clusterId;
   private final BrowserGuard guard;
   private final NodePages pages;
-  private final BackupPages backups;
-  private final GapPages gaps;
+  private final AdminRoutes admin;
   private final DirectoryPages directory;
   private final DoubtPolls doubts;
-
-  // Apart, so that no flood of reads keeps an operator from acting.
   private final PagesUnderWay reads = new PagesUnderWay();
-  private final PagesUnderWay actions = new PagesUnderWay();
 
   /** Nearly all clients name a node alike, and matching is slow. */
   private volatile String lastValidHost = "";
@@ -74,10 +67,10 @@ public final class HttpApi {
       Duration backupPatience) {
     this.clusterId = backend.clusterMap().getClusterId();
     this.guard = new BrowserGuard(address);
-    this.backups = new BackupPages(backend, backupPatience, new SystemClock());
     this.pages = new NodePages(backend, registry, surveyor);
     this.directory = new DirectoryPages(backend, surveyor);
-    this.gaps = new GapPages(backend);
+    BackupPages backups = new BackupPages(backend, backupPatience, new SystemClock());
+    this.admin = new AdminRoutes(backend, pages, backups, directory, reads);
     this.doubts = DoubtPolls.start(backend);
   }
 
@@ -207,27 +200,9 @@ public final class HttpApi {
           (received, _) ->
               new HttpRoute.Pending(reads.bounded(received, () -> pages.group(path.getLast()))));
     }
-    if (isBelow(BACKUP, path) && path.size() == BACKUP.size() + 1) {
-      return new Endpoint(
-          Permission.BACK_UP,
-          HttpMethod.POST,
-          (received, target) -> {
-            gate.requireRevocations();
-            target.allowOnly(List.of());
-            BackupPages.Source source = backups.readRequest(received.body());
-            return new HttpRoute.Pending(
-                actions.bounded(
-                    received,
-                    () ->
-                        backups.begin(
-                            path.getLast(),
-                            source,
-                            gate.bearer(),
-                            received.head().headers().get("User-Agent", "").startsWith("viewq/"))));
-          });
-    }
-    if (isBelow(CHUNKS, path) && path.size() == CHUNKS.size() + 1) {
-      return action(Permission.BACK_UP, () -> backups.read(path.getLast(), gate.bearer()));
+    AdminPath adminPath = AdminPath.of(path).orElse(null);
+    if (adminPath != null) {
+      return admin.endpointOf(adminPath, gate);
     }
     String name = String.join("/", path);
     return switch (name) {
@@ -250,56 +225,12 @@ public final class HttpApi {
       case "v1/node/set-aside" -> monitoring(name, pages::setAside);
       case "v1/node/zones" -> monitoring(name, grant, pages::zoneLoads);
       case "v1/node/checkup" -> monitoring(name, pages::healthCheck);
-      case "v1/node/recover" ->
-          new Endpoint(Permission.ADMINISTER, HttpMethod.POST, pages::recover);
-
-      case "v1/node/backed-up" ->
-          new Endpoint(
-              Permission.BACK_UP,
-              HttpMethod.POST,
-              (received, target) -> {
-                gate.requireRevocations();
-                target.allowOnly(List.of());
-                return new HttpRoute.Done(backups.noteFinished(received.body()));
-              });
-      case "v1/node/gap" ->
-          new Endpoint(
-              Permission.BACK_UP,
-              HttpMethod.POST,
-              (received, target) -> {
-                gate.requireRevocations();
-                target.allowOnly(List.of());
-                return new HttpRoute.Pending(
-                    reads.bounded(received, () -> gaps.read(received.body(), gate.bearer())));
-              });
       case "v1/node/forgotten" -> monitoring(name, directory::forgotten);
-      case "v1/node/forgotten/discard" -> action(Permission.ADMINISTER, directory::discard);
       case "v1/node/directory" -> monitoring(name, directory::replica);
-      case "v1/node/directory/recover" -> action(Permission.ADMINISTER, directory::recover);
-      case "v1/node/directory/found" -> action(Permission.ADMINISTER, directory::found);
       case "v1/cluster/map" -> monitoring(name, directory::map);
       case "v1/cluster/founder" -> monitoring(name, directory::founder);
-      case "v1/cluster/changes" ->
-          new Endpoint(
-              Permission.ADMINISTER,
-              HttpMethod.POST,
-              (received, target) ->
-                  new HttpRoute.Pending(
-                      actions.bounded(received, () -> directory.change(received, target, gate))));
       default -> null;
     };
-  }
-
-  /** Recovery can lose data, so an option that an action would ignore must stop it. */
-  private Endpoint action(Permission needed, Supplier<CompletableFuture<Response>> action) {
-    return new Endpoint(
-        needed,
-        HttpMethod.POST,
-        (received, target) -> {
-          target.allowOnly(List.of());
-          JsonBody.read(received.body(), Shape.empty(), this);
-          return new HttpRoute.Pending(actions.bounded(received, action::get));
-        });
   }
 
   private static Endpoint page(Supplier<Response> page) {

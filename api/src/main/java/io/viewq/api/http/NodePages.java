@@ -11,6 +11,7 @@ import io.viewq.api.backend.Backend.ReplicaState;
 import io.viewq.api.backend.LatestZoneTable;
 import io.viewq.api.backend.LogEnds;
 import io.viewq.api.backend.NodeVersion;
+import io.viewq.api.backend.RecoveryOrder;
 import io.viewq.api.backend.SiteSummary;
 import io.viewq.api.survey.Surveyor;
 import io.viewq.cluster.security.Permission;
@@ -262,21 +263,19 @@ final class NodePages {
         });
   }
 
-  HttpRoute recover(Received received, Target target) throws InvalidRequestException {
-    target.allowOnly(List.of());
-    return new HttpRoute.Pending(
-        inTime(
-            backend.recover(RecoveryBody.read(received.body())),
-            result ->
-                Response.ok(
-                    json ->
-                        ownName(json)
-                            .numbers("groups", result.groups())
-                            .objects(
-                                "refusals",
-                                List.copyOf(result.refusals().entrySet()),
-                                (out, it) ->
-                                    out.put("group", it.getKey()).put("reason", it.getValue())))));
+  CompletableFuture<Response> recover(RecoveryOrder order) {
+    return inTime(
+        backend.recover(order),
+        result ->
+            Response.ok(
+                json ->
+                    ownName(json)
+                        .numbers("groups", result.groups())
+                        .objects(
+                            "refusals",
+                            List.copyOf(result.refusals().entrySet()),
+                            (out, it) ->
+                                out.put("group", it.getKey()).put("reason", it.getValue()))));
   }
 
   /** Renders on the common pool, so that a long page delays neither messages nor clients. */

@@ -4,7 +4,6 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.viewq.api.backend.Backend;
 import io.viewq.cluster.security.RevocationText;
-import io.viewq.cluster.topology.MapChange;
 import io.viewq.cluster.topology.Proposal;
 import io.viewq.cluster.topology.ProposalResult;
 import io.viewq.cluster.topology.Topology;
@@ -18,7 +17,6 @@ import io.viewq.state.access.RevokedTokens;
 import io.viewq.state.validation.InvalidRequestException;
 import io.viewq.state.validation.ValidRequest;
 import java.time.Duration;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
@@ -57,13 +55,28 @@ final class TokenCheck implements Caller {
     return taken.orTimeout(patience.toMillis(), MILLISECONDS);
   }
 
-  /** It answers a change that changes nothing with its present map. */
+  /** The same, but a group that serves at this node may answer first. */
+  static CompletableFuture<?> anywhere(Bearer bearer, Backend backend, Duration patience) {
+    CompletableFuture<?> byDirectory = atDirectory(bearer, backend, patience);
+    CompletableFuture<?> byGroup =
+        backend
+            .replicas()
+            .thenCompose(
+                replicas ->
+                    replicas.stream()
+                        .filter(it -> it.status().serving())
+                        .findFirst()
+                        .map(it -> at(it.group(), bearer, backend, patience))
+                        .orElseGet(CompletableFuture::new));
+    return CompletableFuture.anyOf(byDirectory, byGroup);
+  }
+
   private static void askDirectory(
       Bearer bearer, Backend backend, CompletableFuture<@Nullable Void> taken) {
     var _ =
         backend
             .administration()
-            .propose(Proposal.of(new MapChange.Undrain(List.of())).asDryRun())
+            .propose(Proposal.FOR_PRESENT_MAP)
             .whenCompleteAsync(
                 (verdict, _) -> {
                   if (!(verdict instanceof ProposalResult.Accepted(Topology map))) {

@@ -7,11 +7,14 @@ import io.viewq.protocol.wire.ClaimedTask;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.channels.OverlappingFileLockException;
+import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
 import java.nio.file.Paths;
 import java.nio.file.attribute.BasicFileAttributes;
+import java.nio.file.attribute.FileAttribute;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.ArrayList;
@@ -180,8 +183,7 @@ final class DeviceLock {
     boot = processes.boot();
     process = processes.self();
     serial = processes.isBootTheKernels() ? serial : "";
-    Files.createDirectories(Objects.requireNonNull(wanted.getParent()));
-    wanted.toFile().createNewFile();
+    createPrivately(wanted);
     inode = inodeOf(wanted);
     RandomAccessFile file = new RandomAccessFile(wanted.toFile(), "rw");
     boolean staysOpen = false;
@@ -212,6 +214,24 @@ final class DeviceLock {
       throw new IOException(file + " has no inode");
     }
     return "inode " + key;
+  }
+
+  /** Any user who can open the file can lock it, and so make the worker wait out its leases. */
+  private static void createPrivately(Path file) throws IOException {
+    Files.createDirectories(Objects.requireNonNull(file.getParent()), modeFor(file, "rwx------"));
+    try {
+      Files.createFile(file, modeFor(file, "rw-------"));
+    } catch (FileAlreadyExistsException e) {
+      // It has an earlier process's notes.
+    }
+  }
+
+  private static FileAttribute<?>[] modeFor(Path file, String mode) {
+    return file.getFileSystem().supportedFileAttributeViews().contains("posix")
+        ? new FileAttribute<?>[] {
+          PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString(mode))
+        }
+        : new FileAttribute<?>[0];
   }
 
   /** The notes must outlive a power cut, and a slow disk must not hold up a renewal. */

@@ -6,6 +6,7 @@ import io.viewq.protocol.wire.ClaimedTask;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -39,6 +40,17 @@ class DeviceLockTest {
         .noneMatch(other -> second.provesAloneWith(other.build()));
     second.release(/* keepsNotes= */ false);
     assertThat(scratch.resolve("disk")).isEmptyDirectory();
+  }
+
+  @Test
+  void noOtherUserCanOpenTheLock() throws IOException {
+    leaveNote("");
+
+    try (Stream<Path> paths = Files.walk(scratch.resolve("disk"))) {
+      assertThat(paths.toList())
+          .map(path -> PosixFilePermissions.toString(Files.getPosixFilePermissions(path)))
+          .containsExactly("rwx------", "rw-------");
+    }
   }
 
   @BeforeEach

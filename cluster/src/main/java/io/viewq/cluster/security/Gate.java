@@ -84,7 +84,7 @@ public final class Gate {
       requireRevocations();
     }
     wasGranted = true;
-    return grant;
+    return grant.among(verifier.nestedSites());
   }
 
   /**

@@ -41,7 +41,8 @@ final class NodeNames {
     if (address == null) {
       return names(certificate, URI_NAME).anyMatch(uriOf(cluster, node)::equals)
           ? null
-          : "the map here lacks %s at that address, and the certificate lacks the name %s".formatted(node, uriOf(cluster, node));
+          : "the map here lacks %s at that address, and the certificate lacks the name %s"
+              .formatted(node, uriOf(cluster, node));
     }
     boolean namesHost =
         names(certificate, DNS_NAME).anyMatch(address.host()::equalsIgnoreCase)

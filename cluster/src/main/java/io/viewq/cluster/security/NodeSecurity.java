@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.viewq.cluster.config.ConfigException;
 import io.viewq.cluster.config.NodeConfig;
+import io.viewq.storage.disk.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.InstantSource;
@@ -40,6 +41,15 @@ public record NodeSecurity(Renewal renewal, TokenVerifier tokens) {
   public static int tokenKeyIn(Path home) throws IOException {
     return TokenFormat.fingerprintOf(
         Pem.readPublicKey(home.resolve(TOKEN_KEY_FILE), TokenFormat.KEY_ALGORITHM));
+  }
+
+  /** For a directory in which the node no longer keeps them, and so would never erase them. */
+  public static void eraseTicketKeysIn(Path home) {
+    try {
+      DurableFiles.deleteIfExists(home.resolve(TicketSecrets.FILE));
+    } catch (IOException _) {
+      // A directory that is read-only must not stop the node.
+    }
   }
 
   public Tls tls() {

@@ -36,6 +36,8 @@ import org.jspecify.annotations.Nullable;
  * @param zonePrefix the bearer may use the zones whose names begin with it
  * @param site and also the zone that has exactly this name
  * @param issuedSecond its date, by which a revocation of its name tells it from later tokens, or 0
+ * @param innerSites those within its site, whose zones are not the bearer's. No token says this,
+ *     since such a site may be added later
  */
 public record TokenGrant(
     String id,
@@ -45,7 +47,8 @@ public record TokenGrant(
     Optional<String> site,
     QueueRights queues,
     long issuedSecond,
-    Optional<Instant> expiry) {
+    Optional<Instant> expiry,
+    List<String> innerSites) {
   /** For every client of a cluster that has no tokens. */
   static final TokenGrant UNLIMITED =
       new TokenGrant(
@@ -84,6 +87,18 @@ public record TokenGrant(
     }
   }
 
+  public TokenGrant(
+      String id,
+      Set<Role> roles,
+      String name,
+      String zonePrefix,
+      Optional<String> site,
+      QueueRights queues,
+      long issuedSecond,
+      Optional<Instant> expiry) {
+    this(id, roles, name, zonePrefix, site, queues, issuedSecond, expiry, List.of());
+  }
+
   /** Returns a grant with a new id and today's date, for all zones and all time. */
   public static TokenGrant of(Role role, String name) {
     return of(Set.of(role), name);
@@ -112,7 +127,18 @@ public record TokenGrant(
   }
 
   public ZonePrefix zones() {
-    return site.isPresent() ? ZonePrefix.ofSite(site.get()) : ZonePrefix.of(zonePrefix);
+    return site.isPresent()
+        ? ZonePrefix.ofSite(site.get()).without(innerSites)
+        : ZonePrefix.of(zonePrefix);
+  }
+
+  /** Returns what it allows in a cluster in which those sites lie within others. */
+  TokenGrant among(List<String> nestedSites) {
+    if (site.isEmpty() || nestedSites.isEmpty()) {
+      return this;
+    }
+    List<String> inner = nestedSites.stream().filter(it -> it.startsWith(zonePrefix)).toList();
+    return new TokenGrant(id, roles, name, zonePrefix, site, queues, issuedSecond, expiry, inner);
   }
 
   /** See {@link QueueRights}. */
@@ -179,7 +205,7 @@ public record TokenGrant(
     }
     if (request.hasResume()) {
       Resume.Builder resume = request.getResume().toBuilder();
-      confinePrefix(ZonePrefix.of(resume.getZonePrefix(), resume.getWithSiteZone())).setIn(resume);
+      confinePrefix(ZonePrefix.of(request.getResume())).setIn(resume);
       return request.toBuilder().setResume(resume);
     }
     if (request.hasReadEvents() && request.getZone().isEmpty()) {
@@ -230,8 +256,13 @@ public record TokenGrant(
   public void requireZone(String zone) throws InvalidRequestException {
     if (!zones().covers(zone)) {
       throw forbidden(
-          "This token is only for %szones whose names begin with '%s'."
-              .formatted(site.map(it -> "the zone '" + it + "', and ").orElse(""), zonePrefix));
+          "This token is only for %szones whose names begin with '%s'%s."
+              .formatted(
+                  site.map(it -> "the zone '" + it + "', and ").orElse(""),
+                  zonePrefix,
+                  innerSites.isEmpty()
+                      ? ""
+                      : ", but not for those of " + String.join(" or ", innerSites)));
     }
   }
 
@@ -249,7 +280,7 @@ public record TokenGrant(
       return zones();
     }
     requireZone(asked.text());
-    return zones().covers(asked.stem()) ? asked : ZonePrefix.of(asked.text());
+    return (zones().covers(asked.stem()) ? asked : ZonePrefix.of(asked.text())).without(innerSites);
   }
 
   /** A made-up name follows from the key, if there is one, so that opening stays safe to repeat. */

@@ -1,5 +1,6 @@
 package io.viewq.cluster.security;
 
+import io.viewq.protocol.Zones;
 import io.viewq.protocol.wire.Bearer;
 import io.viewq.state.access.Revocation;
 import io.viewq.state.access.RevokedTokens;
@@ -11,6 +12,7 @@ import java.time.InstantSource;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
@@ -46,6 +48,7 @@ public final class TokenVerifier {
   private RevokedTokens listed = RevokedTokens.NONE;
   private volatile RevokedTokens unlisted = RevokedTokens.NONE;
   private volatile RevokedTokens revoked = RevokedTokens.NONE;
+  private volatile List<String> nestedSites = List.of();
   private volatile Runnable onRevocation = () -> {};
 
   TokenVerifier(PublicKey key, InstantSource clock) {
@@ -113,6 +116,21 @@ public final class TokenVerifier {
     return revocation.isBlanket()
         && (revocation.key() == keyFingerprint
             || revocation.expirySecond() > clock.instant().getEpochSecond());
+  }
+
+  /** Takes the names of the map's sites, with those that are being added. */
+  public void setSites(Set<String> sites) {
+    nestedSites =
+        sites.stream()
+            .filter(
+                site -> sites.stream().anyMatch(it -> !it.equals(site) && Zones.isWithin(site, it)))
+            .sorted()
+            .toList();
+  }
+
+  /** Returns the sites that lie within another. Most clusters have none. */
+  List<String> nestedSites() {
+    return nestedSites;
   }
 
   /** Refuses the tokens that the map lists, on open connections too. */

@@ -9,6 +9,7 @@ import io.viewq.cluster.security.RevocationText;
 import io.viewq.protocol.wire.Bearer;
 import io.viewq.state.access.Revocation;
 import io.viewq.state.access.RevokedTokens;
+import java.util.List;
 import java.util.stream.Stream;
 
 /**
@@ -25,6 +26,9 @@ public record Proposal(
     boolean dryRun,
     boolean force,
     @JsonInclude(NON_EMPTY) @JsonSetter(nulls = AS_EMPTY) String token) {
+  /** It changes nothing, and so is answered with the directory's present map. */
+  public static final Proposal FOR_PRESENT_MAP = of(new MapChange.Undrain(List.of())).asDryRun();
+
   public Proposal(MapChange change, boolean dryRun, boolean force) {
     this(change, dryRun, force, "");
   }
@@ -39,12 +43,17 @@ public record Proposal(
 
   /** Returns it as made with that token, in the words that a directory of that level knows. */
   public Proposal by(String tokenId, Bearer bearer, int level) {
+    return new Proposal(change, dryRun, force, textOf(tokenId, bearer, level));
+  }
+
+  /** Returns the {@link #token} that {@link #by} gives. */
+  public static String textOf(String tokenId, Bearer bearer, int level) {
     String text = RevocationText.of(tokenId, bearer.getScope());
     if (level >= Revocation.NAMES_LEVEL) {
       text +=
           " " + RevocationText.of(Revocation.ofName(bearer.getName(), bearer.getIssuedSecond()));
     }
-    return new Proposal(change, dryRun, force, text);
+    return text;
   }
 
   /** Whether its token is revoked in that map, of which the node that took it may not know. */

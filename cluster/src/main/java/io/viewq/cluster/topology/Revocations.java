@@ -58,7 +58,7 @@ public final class Revocations {
     }
     if (all.stream().filter(Revocation::isOfName).count() > MAX_OF_NAMES) {
       throw new ConfigException(
-          "names can be revoked at most %d times. Revoke the tokens by their ids, which issued.tsv lists"
+          "names can be revoked at most %d times. Revoke the tokens by their ids, which issued.tsv lists. For any that it lacks, replace the signing key"
               .formatted(MAX_OF_NAMES));
     }
     return list.stream().filter(it -> !all.supersedes(RevocationText.read(it))).toList();

@@ -79,6 +79,7 @@ public final class Directory implements MapSource {
   private final ProgramPoll programs;
   private final ReminderSender reminderSender;
   private final Strangers strangers;
+  private final RecoveryTokens recoveryTokens = new RecoveryTokens();
   private final MapQuestions questions = new MapQuestions();
   private final MapTreeLink.End end = new ThisEnd();
   private final Set<MapTreeLink> branches = new LinkedHashSet<>();
@@ -144,6 +145,15 @@ public final class Directory implements MapSource {
   @Override
   public Optional<RevocationSource> revocations() {
     return revocations;
+  }
+
+  public RecoveryTokens recoveryTokens() {
+    return recoveryTokens;
+  }
+
+  @Override
+  public String recoveryTokenOf(int group) {
+    return recoveryTokens.of(group);
   }
 
   /** Runs a chore that may block for a moment, once the directory has started. */

@@ -68,6 +68,11 @@ public interface MapSource {
     return Optional.empty();
   }
 
+  /** Returns the {@link Proposal#token} of the last order to recover that group at this node. */
+  default String recoveryTokenOf(int group) {
+    return "";
+  }
+
   /** Returns the application for a replica of the directory group that starts on this node. */
   Register seat(Register.Seat seat);
 

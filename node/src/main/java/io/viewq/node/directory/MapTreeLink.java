@@ -195,9 +195,12 @@ final class MapTreeLink implements DirectoryLinks.Listener {
    * sender that has taken the present map dials again, with another hello.
    */
   private boolean mayPass(Proposal proposal) {
-    return !isGuest()
-        && (!(proposal.change() instanceof MapChange.Report)
-            || link.introduction().directoryEra().orElse(Long.MAX_VALUE) >= end.directoryEra());
+    if (isGuest()) {
+      // It is given the map anyway, and must know the present one to judge an order to discard.
+      return proposal.equals(Proposal.FOR_PRESENT_MAP);
+    }
+    return !(proposal.change() instanceof MapChange.Report)
+        || link.introduction().directoryEra().orElse(Long.MAX_VALUE) >= end.directoryEra();
   }
 
   /**

@@ -35,8 +35,10 @@ record EraRequests(MapSource directory, int group) {
     var grant =
         new MapChange.Grant(
             group, request.replaces(), new EraGrant(era, request.nonce(), ordinaryEra));
+    String token =
+        request.purpose() == Era.Purpose.RECOVERY ? directory.recoveryTokenOf(group) : "";
     return directory
-        .propose(Proposal.of(grant))
+        .propose(new Proposal(grant, /* dryRun= */ false, /* force= */ false, token))
         .thenCompose(
             result ->
                 switch (result) {
@@ -44,6 +46,8 @@ record EraRequests(MapSource directory, int group) {
                       completedFuture(new Era(era, /* isGranted= */ true));
                   case ProposalResult.Refused(String reason) ->
                       withheld("a new era, which the directory refuses: " + reason);
+                  case ProposalResult.Denied() ->
+                      withheld("an order to recover from an admin whose token is not revoked");
                   default -> withheld("the directory to answer, which must grant a new era");
                 });
   }

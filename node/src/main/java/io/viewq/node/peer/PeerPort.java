@@ -105,7 +105,8 @@ public final class PeerPort implements AutoCloseable {
       throw refusal;
     }
     strangers.remove(channel);
-    if (standing == Standing.LISTED && channel.remoteAddress() instanceof InetSocketAddress source) {
+    if (standing == Standing.LISTED
+        && channel.remoteAddress() instanceof InetSocketAddress source) {
       identity
           .addressOf(hello.from())
           .ifPresent(peer -> identity.locator().calledFrom(peer, source.getAddress()));
@@ -124,7 +125,9 @@ public final class PeerPort implements AutoCloseable {
           }
           // A reset may show only when the answer is written, which then closes the channel.
           if (channel.isActive()) {
-            acceptor.accept().accept(new PeerConnection(target, channel, hello, standing, identity));
+            acceptor
+                .accept()
+                .accept(new PeerConnection(target, channel, hello, standing, identity));
           }
         };
     var _ = target.netty().register(channel).addListener(_ -> target.execute(arrive));

@@ -38,7 +38,9 @@ final class FirmAuthority {
   FirmAuthority(Path scratch) throws Exception {
     this.scratch = scratch;
     root =
-        sign(begin(NAME, keys).addExtension(Extension.basicConstraints, true, new BasicConstraints(0)));
+        sign(
+            begin(NAME, keys)
+                .addExtension(Extension.basicConstraints, true, new BasicConstraints(0)));
   }
 
   /** Returns the TLS of whoever holds a certificate for that node's host. */
