@@ -26,8 +26,9 @@ public final class Rows<V> {
   /** A slot, its cells in the table and its key, without the key's bytes. */
   private static final int SLOT_BYTES = 168;
 
+  final Table table;
+
   private final RowCache cache;
-  private final Table table;
   private final RowCodec<V> codec;
   private final RowCounter rowCounter;
   private final SlotTable slots = new SlotTable();
@@ -387,7 +388,7 @@ public final class Rows<V> {
     slot.stored = true; // So that a deletion before the write-back is written too.
   }
 
-  private Changes.Row encode(Slot slot) {
+  Changes.Row encode(Slot slot) {
     V row = rowIn(slot);
     return new Changes.Row(slot.key, row == null ? null : codec.encode(row, cache.out));
   }
@@ -493,8 +494,12 @@ public final class Rows<V> {
     if (rowCounter.isAllCached()) {
       return null;
     }
-    byte[] value = packed.get(key);
-    value = value != null ? value : cache.store.get(table, key.bytes());
+    byte[] value = uncachedBytes(key);
     return value == null ? null : codec.read(key, new RowReader(value));
+  }
+
+  byte @Nullable [] uncachedBytes(Key key) {
+    byte[] value = packed.get(key);
+    return value != null ? value : cache.store.get(table, key.bytes());
   }
 }

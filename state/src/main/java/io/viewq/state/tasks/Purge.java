@@ -77,6 +77,7 @@ record Purge(Rank from, boolean hasFound, long dueMillis) {
     TaskQueue queue = tables.queues().get(key);
     if (!queue.isIdle()) {
       queue.settings = TaskQueue.DEFAULT_SETTINGS;
+      tables.queues().changed(queue);
       tables.forgetting().noteIfIdle(queue, nowMillis);
     }
     return false;

@@ -42,14 +42,29 @@ class EveryVerbTest {
     tally.assertSuccessOf(VerbTally.OF_CHANGING_ORDERS);
   }
 
+  @Test
+  void andWhileTheZoneIsSplitOffAndPurged() {
+    runSeeds(
+        30,
+        run -> {
+          run.shareLocks();
+          run.changeOrders();
+          run.takeSteps(STEPS);
+        }, MixedRun::splitOff);
+  }
+
   private static VerbTally runSeeds(long usualSeeds, Consumer<MixedRun> steps) {
+    return runSeeds(usualSeeds, steps, MixedRun::finishJobs);
+  }
+
+  private static VerbTally runSeeds(long usualSeeds, Consumer<MixedRun> steps, Consumer<MixedRun> ending) {
     VerbTally tally = new VerbTally();
     long first = Long.getLong("viewq.firstSeed", 0);
     for (long seed = first; seed < first + Long.getLong("viewq.modelSeeds", usualSeeds); seed++) {
       try {
         MixedRun run = new MixedRun(seed, tally);
         steps.accept(run);
-        run.finishJobs();
+        ending.accept(run);
       } catch (RuntimeException | AssertionError e) {
         throw new AssertionError("seed " + seed, e);
       }

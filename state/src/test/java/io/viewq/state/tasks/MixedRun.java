@@ -11,6 +11,12 @@ import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.TaskInfo;
 import io.viewq.protocol.wire.TaskState;
 import io.viewq.protocol.wire.WorkerInfo;
+import io.viewq.protocol.ZoneChoice;
+import io.viewq.rows.CleanRowAudit;
+import io.viewq.state.zones.SplitCounters;
+import io.viewq.state.zones.SplitHistory;
+import io.viewq.state.zones.ZoneSet;
+import io.viewq.state.zones.ZoneSplit;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.List;
@@ -45,6 +51,7 @@ final class MixedRun {
   private final AnswerChecks answers;
   private final int percentTimers;
   private final boolean doesLevelRise;
+  private final LogVersion laterVersion;
   private final Queue<Sent> inFlight = new ArrayDeque<>();
   private final Map<Long, MessageLite.Builder> running = new HashMap<>();
   private final ReadEvents.Builder feed = ReadEvents.newBuilder().setLimit(1_000);
@@ -52,6 +59,7 @@ final class MixedRun {
   MixedRun(long seed, VerbTally tally) {
     this.dice = new Dice(seed);
     this.tally = tally;
+    laterVersion = seed % 3 == 0 ? LogVersion.V8 : LogVersion.CURRENT;
     EntryLimits limits =
         dice.chance(15)
             ? EntryLimits.DEFAULT
@@ -61,7 +69,7 @@ final class MixedRun {
     harried = new TestBoard(keepMillis, limits, dice.chance(50) ? 0 : dice.below(60_000));
     harried.overrunBytes = dice.chance(30) ? 0 : harried.overrunBytes;
     both = List.of(calm, harried);
-    LogVersion version = dice.chance(60) ? LogVersion.V7 : LogVersion.CURRENT;
+    LogVersion version = dice.chance(60) ? LogVersion.V7 : laterVersion;
     for (TestBoard board : both) {
       board.version = version;
       board.keepEventsMillis = KEEP_MILLIS;
@@ -73,15 +81,15 @@ final class MixedRun {
     answers = new AnswerChecks(calm);
   }
 
-  /** Has the rest of the run use lists of locks and capacities, at level 3. */
+  /** Has the rest of the run use lists of locks and capacities, at level 3 or later. */
   void shareLocks() {
-    calm.version = harried.version = LogVersion.CURRENT;
+    calm.version = harried.version = laterVersion;
     commands.shareLocks();
   }
 
   /** Likewise, for {@code on_cancelled} and {@code add_after}. */
   void changeOrders() {
-    calm.version = harried.version = LogVersion.CURRENT;
+    calm.version = harried.version = laterVersion;
     commands.changeOrders();
   }
 
@@ -89,7 +97,7 @@ final class MixedRun {
   void takeSteps(int steps) {
     for (int step = 0; step < steps; step++) {
       if (doesLevelRise && calm.board.hasJobs() && dice.chance(3)) {
-        calm.version = harried.version = LogVersion.CURRENT;
+        calm.version = harried.version = laterVersion;
       }
       calm.worker = harried.worker = dice.oneOf(WORKERS);
       dice.sometimes(80, this::beginEntry);
@@ -130,6 +138,33 @@ final class MixedRun {
     }
   }
 
+  /** Gives the zone to another group, and purges it while the jobs and timers go on. */
+  void splitOff() {
+    ZoneSplit split = new ZoneSplit(1, new ZoneChoice(List.of(calm.zone), 0), /* isChild= */ false, 0);
+    SplitHistory splits =
+        new SplitHistory(
+            ZoneSet.ALL.with(split),
+            SplitCounters.NONE.withChild(new SplitCounters.Point(0, 0, calm.board.eventsEnd())));
+    for (TestBoard board : both) {
+      board.board.noteSplits(splits);
+      board.board.beginPurge();
+    }
+    for (int sent = 0; calm.board.nextPurgeMillis() != Long.MAX_VALUE; sent++) {
+      expect(sent < MOST_TIMER_MESSAGES, "the purge does not end", calm.zone);
+      calm.writeBack();
+      beginEntry();
+      harried.board.noteSplits(splits);
+      long millis = dice.below(50);
+      for (TestBoard board : both) {
+        board.nowMillis += millis;
+        board.runTimers();
+        CleanRowAudit.check(board.board.tables().room().cache());
+      }
+      expect(harried.board.eventDigest() == calm.board.eventDigest(), "events differ", calm.zone);
+    }
+    both.forEach(it -> expect(it.board.taskCount() == 0, "tasks are left", it.zone));
+  }
+
   void finishJobs() {
     for (int sent = 0; calm.board.nextTimerMillis() == 0; sent++) {
       expect(sent < MOST_TIMER_MESSAGES, "jobs do not end", running);
@@ -168,6 +203,10 @@ final class MixedRun {
         harried.draft(dice.below(20_000));
         harried.endWriteBack();
         dice.sometimes(50, harried::open);
+      }
+      case 5, 6 -> {
+        CleanRowAudit.check(calm.board.tables().room().cache());
+        calm.writeBack(); // So that it has clean rows for the next audit.
       }
       default -> {}
     }
