@@ -122,7 +122,7 @@ public record Setup(
         List.of(),
         /* isRelayed= */ dice.chance(0.5),
         Sites.NONE,
-        dice.chance(0.25) ? Programs.OLDER : Program.CURRENT);
+        Programs.draw(dice));
   }
 
   /** Draws a cluster with sites. Their groups have three replicas, to keep the nodes few. */

@@ -13,7 +13,7 @@ import io.viewq.simulator.cluster.RunningNode;
 import io.viewq.simulator.core.Dice;
 import io.viewq.simulator.core.World;
 import io.viewq.simulator.directory.DirectoryStory.OldCopies;
-import io.viewq.state.levels.Program;
+import io.viewq.simulator.cluster.Programs;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -33,7 +33,7 @@ public final class DirectoryRun {
         dice.chance(0.7)
             ? List.of(DirectoryStory.FIRST_SITE)
             : List.of("", DirectoryStory.FIRST_SITE);
-    int level = dice.chance(0.25) ? 2 : Program.CURRENT.highestLevel();
+    int level = Programs.draw(dice).highestLevel();
     story = new DirectoryStory(world, REPLICAS, sites, level);
     operator = story.operator;
   }
