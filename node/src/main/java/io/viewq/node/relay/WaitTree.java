@@ -24,7 +24,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A node's parent has a lower number, so there is no cycle even while maps differ, and the
  * lowest node that runs is the root. When a node fails, the last reports on its links go on
- * counting at their other ends, for far longer than its children take to find another parent.
+ * counting at their other ends, for far longer than its children take to find another parent. For
+ * as long as it stays away, its first choice of parent and its own children report it {@linkplain
+ * MissingNeighbours missing}. So any cut is seen from both sides.
  */
 final class WaitTree {
 
@@ -59,6 +61,10 @@ final class WaitTree {
   /** The possible parents, best first. */
   private List<NodeId> candidates = List.of();
 
+  /** How many nodes have this one as their best parent. */
+  private int ownChildren;
+
+  private final MissingNeighbours missing = new MissingNeighbours();
   private int dials;
   private long nextDialMillis = Long.MIN_VALUE;
 
@@ -68,11 +74,18 @@ final class WaitTree {
     this.clock = clock;
   }
 
-  /** Takes the tree's nodes whose numbers are below this one's, in ascending order. */
-  void setLowerNodes(List<NodeId> lower) {
+  /** Takes the tree's nodes in ascending order. */
+  void setNodes(List<NodeId> nodes, NodeId self) {
+    List<NodeId> lower = nodes.stream().filter(node -> node.compareTo(self) < 0).toList();
     int upToParent = Math.ceilDiv(lower.size(), FAN_OUT);
-    candidates = new ArrayList<>(lower.subList(0, upToParent).reversed());
-    candidates.addAll(lower.subList(upToParent, lower.size()));
+    List<NodeId> parentsByRank = new ArrayList<>(lower.subList(0, upToParent).reversed());
+    parentsByRank.addAll(lower.subList(upToParent, lower.size()));
+    int expected = Math.clamp(nodes.size() - 1L - (long) lower.size() * FAN_OUT, 0, FAN_OUT);
+    if (expected != ownChildren || !parentsByRank.equals(candidates)) {
+      missing.expectOthers();
+    }
+    candidates = parentsByRank;
+    ownChildren = expected;
   }
 
   /** Takes a link that a node has opened to become this one's child. */
@@ -90,7 +103,7 @@ final class WaitTree {
     interrupted.removeIf(report -> nowMillis - report.atMillis > HolderWaits.SILENCE_MILLIS);
     seekBetterParent(nowMillis);
 
-    Waits below = own;
+    Waits below = own.and(missing.waitsAt(nowMillis, lacksNeighbour()));
     for (Report report : interrupted) {
       below = below.and(report.waitsAt(nowMillis));
     }
@@ -109,6 +122,13 @@ final class WaitTree {
     }
     // A node that runs tells the group itself of a longer wait, so no one node stops all groups.
     return all.atMost(HolderWaits.SILENCE_MILLIS);
+  }
+
+  /** A child that has come from another parent can make up the count, but then misses that one. */
+  private boolean lacksNeighbour() {
+    Parent best = candidates.isEmpty() ? null : parents.get(candidates.getFirst());
+    return (!candidates.isEmpty() && (best == null || best.edge == null || best.edge.last == null))
+        || children.stream().filter(child -> !child.hasParted).count() < ownChildren;
   }
 
   private void seekBetterParent(long nowMillis) {

@@ -40,8 +40,8 @@ final class WaitTrees {
     if (newest.version() != mapVersion) {
       mapVersion = newest.version();
       site = newest.find(self).map(Member::site).orElse(site);
-      ofCluster.setLowerNodes(lowerNodes(newest, _ -> true));
-      ofSite.setLowerNodes(lowerNodes(newest, member -> member.site().equals(site)));
+      ofCluster.setNodes(nodes(newest, _ -> true), self);
+      ofSite.setNodes(nodes(newest, member -> member.site().equals(site)), self);
     }
     holders.heardOfAll(Scope.CLUSTER, ofCluster.report(holders.ofClients()));
     if (!site.isEmpty()) {
@@ -50,11 +50,10 @@ final class WaitTrees {
     }
   }
 
-  private List<NodeId> lowerNodes(Topology newest, Predicate<Member> isInTree) {
+  private static List<NodeId> nodes(Topology newest, Predicate<Member> isInTree) {
     return newest.nodes().stream()
         .filter(isInTree)
         .map(Member::node)
-        .filter(node -> node.compareTo(self) < 0)
         .toList();
   }
 }

@@ -4,6 +4,7 @@ import static io.viewq.simulator.script.Scenario.A;
 import static io.viewq.simulator.script.Scenario.B;
 import static io.viewq.simulator.script.Scenario.C;
 import static io.viewq.simulator.script.Scenario.G;
+import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -67,6 +68,36 @@ final class HolderAtAnOutsiderScenariosTest extends DeviceStory {
     assertKeptWhileFrozen(LAST);
   }
 
+  @ParameterizedTest
+  @FieldSource("OUTSIDERS")
+  void thatNodeHasBeenFrozenForLong(NodeId outsider) {
+    story.node(outsider).setPaused(true);
+    story.runFor(ofSeconds(40));
+    assertKeptWhileFrozen(outsider);
+  }
+
+  @Test
+  void thatNodeHasBeenFrozenForLongAndIsThenRestarted() {
+    story.node(G).setPaused(true);
+    story.runFor(ofSeconds(40));
+    Operation extension = claimAndWait();
+    story.send(extension, G);
+    story.reboot(G);
+    story.start(G);
+    story.runFor(ofSeconds(12));
+
+    assertThat(story.send(extension, C).await().hasChanged()).isTrue();
+    story.finish();
+  }
+
+  @Test
+  void aNodeThatStaysDeadDelaysRequeuesAndStopsNone() {
+    story.reboot(LAST);
+    story.runFor(ofSeconds(40));
+    claimAndWait();
+    assertRequeuedWithin(ofSeconds(16));
+  }
+
   @Test
   void aDeadOutsiderHoldsRequeuesBackOnlyForAWhile() {
     claimAndWait();
@@ -79,7 +110,8 @@ final class HolderAtAnOutsiderScenariosTest extends DeviceStory {
     story.reboot(B);
     story.runFor(ofSeconds(20));
     story.start(B);
-    story.runFor(ofSeconds(2));
+    // The lease ends once B's absence has ceased to count, and before a broken link would have.
+    story.runFor(ofMillis(12_800));
     claimAndWait();
     assertRequeuedWithin(ofSeconds(1));
   }
