@@ -64,7 +64,7 @@ public final class Dispatcher implements Application {
   private final Store store;
   private final Group group;
   private final Executor thread;
-  private final Waiters waiters = new Waiters();
+  private final Waiters waiters;
   private final ApplyGuard guard = new ApplyGuard();
   private final ServingState standing;
   private final StateMachine state;
@@ -121,6 +121,7 @@ public final class Dispatcher implements Application {
     this.clock = clock;
     this.bulkPace = memory.bulkPace();
     this.backgroundTime = memory.backgroundTime;
+    this.waiters = new Waiters(memory.waitsElsewhere);
     this.standing = new ServingState(clock);
     this.state = new StateMachine(config, store, waiters);
     this.service = new Service(state, waiters, standing, memory, group, clock, this::drainAgain);

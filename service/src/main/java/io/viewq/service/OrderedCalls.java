@@ -277,6 +277,7 @@ final class OrderedCalls {
     sentMessages.loseAll(this::lose);
     inFlightShare.setClaimed(false);
     largeCalls.close();
+    waiters.others().close();
     disk.setReserved(0);
   }
 

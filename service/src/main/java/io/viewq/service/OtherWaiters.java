@@ -21,13 +21,16 @@ import org.jspecify.annotations.Nullable;
  * The claims that are parked on other replicas, as far as the log shows them: a probe that finds
  * nothing parks again where it came from. Without this, the replica that hears of a task first
  * would always get it. Like the {@link Waiters}, it only steers calls, so it may be wrong or
- * forget. See journal/decisions/waiting-at-any-node.md.
+ * forget, and it takes in nothing while the node's room for such claims is full. See journal/decisions/waiting-at-any-node.md.
  */
 final class OtherWaiters {
   /** Further claims compete by their speed, until older ones have made room. */
   private static final int MOST_CLAIMS = 4_096;
 
   private static final int MOST_SHARED_QUEUES = 1_024;
+
+  /** The heap that a claim takes here, and each of its queues, besides their names. */
+  private static final int ENTRY_BYTES = 256;
 
   /** A queue counts as shared for this long after a probe, which should outlast a device's task. */
   private static final long SHARED_MILLIS = 300_000;
@@ -45,7 +48,19 @@ final class OtherWaiters {
   }
 
   /** One claim, which may take that many tasks. */
-  record Claim(Place place, List<QueueName> queues, int appetite, long heardMillis) {}
+  record Claim(Place place, List<QueueName> queues, int appetite, long heardMillis) {
+    String zone() {
+      return queues.getFirst().zone();
+    }
+
+    int heapBytes() {
+      int bytes = ENTRY_BYTES;
+      for (QueueName queue : queues) {
+        bytes += heapBytesOf(queue);
+      }
+      return bytes;
+    }
+  }
 
   /** In the order in which they were heard of. */
   private final SequencedMap<OperationKey, Claim> byOperation = new LinkedHashMap<>();
@@ -55,10 +70,17 @@ final class OtherWaiters {
   /** When another replica last probed each, oldest first. */
   private final SequencedMap<QueueName, Long> probedMillis = new LinkedHashMap<>();
 
+  private final WaitingClaimLimit room;
   private final Consumer<QueueName> onLeft;
 
-  /** Takes who hears that a claim has stopped waiting for a queue. */
-  OtherWaiters(Consumer<QueueName> onLeft) {
+  /**
+   * Makes the table of one replica.
+   *
+   * @param room what all of the node's replicas share
+   * @param onLeft hears that a claim has stopped waiting for a queue
+   */
+  OtherWaiters(WaitingClaimLimit room, Consumer<QueueName> onLeft) {
+    this.room = room;
     this.onLeft = onLeft;
   }
 
@@ -67,15 +89,17 @@ final class OtherWaiters {
   }
 
   void noteProbe(QueueName queue, long nowMillis) {
-    probedMillis.putLast(queue, nowMillis);
+    if (probedMillis.containsKey(queue) || room.tryToTake(queue.zone(), heapBytesOf(queue))) {
+      probedMillis.putLast(queue, nowMillis);
+    }
     if (probedMillis.size() > MOST_SHARED_QUEUES) {
-      probedMillis.pollFirstEntry();
+      forgetOldestProbe();
     }
   }
 
   void add(Claim claim) {
     unlist(byOperation.remove(claim.place().id()));
-    if (byOperation.size() < MOST_CLAIMS) {
+    if (byOperation.size() < MOST_CLAIMS && room.tryToTake(claim.zone(), claim.heapBytes())) {
       byOperation.put(claim.place().id(), claim);
       for (QueueName queue : claim.queues()) {
         byQueue
@@ -129,12 +153,30 @@ final class OtherWaiters {
     }
     while (!probedMillis.isEmpty()
         && nowMillis - probedMillis.firstEntry().getValue() > SHARED_MILLIS) {
-      probedMillis.pollFirstEntry();
+      forgetOldestProbe();
     }
+  }
+
+  /** Gives all its room back to the node. */
+  void close() {
+    forgetAll();
+    while (!probedMillis.isEmpty()) {
+      forgetOldestProbe();
+    }
+  }
+
+  private void forgetOldestProbe() {
+    QueueName queue = probedMillis.pollFirstEntry().getKey();
+    room.giveBack(queue.zone(), heapBytesOf(queue));
+  }
+
+  private static int heapBytesOf(QueueName queue) {
+    return ENTRY_BYTES + Character.BYTES * (queue.zone().length() + queue.queue().length());
   }
 
   private void unlist(@Nullable Claim claim) {
     if (claim != null) {
+      room.giveBack(claim.zone(), claim.heapBytes());
       for (QueueName queue : claim.queues()) {
         byQueue.computeIfPresent(
             queue, (_, claims) -> claims.remove(claim) && claims.isEmpty() ? null : claims);

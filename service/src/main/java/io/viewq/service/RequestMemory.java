@@ -24,6 +24,10 @@ public final class RequestMemory {
   private static final long MOST_ASSURED_BYTES = 1 << 20;
 
   final WaitingClaimLimit waits;
+
+  /** See {@link OtherWaiters}. */
+  final WaitingClaimLimit waitsElsewhere;
+
   final RequestBudgets small;
   final RequestBudget large;
   final RequestBudget largeEnqueues;
@@ -50,7 +54,7 @@ public final class RequestMemory {
   /**
    * Makes the budgets of one node.
    *
-   * @param heapBytes for waiting claims, and as much again for all other requests together
+   * @param heapBytes for waiting claims, and as much again for all other requests together. What is known of the claims that wait at other nodes takes another eighth
    * @param assuredBytes for each group, when that is used up
    * @param largeInFlightBytes the size of the large requests in flight, with that of their answers
    */
@@ -58,6 +62,7 @@ public final class RequestMemory {
     this.largeInFlight = new MemoryPool(largeInFlightBytes);
     this.small = new RequestBudgets(Integer.MAX_VALUE, heapBytes / 2);
     this.waits = new WaitingClaimLimit(Integer.MAX_VALUE, heapBytes);
+    this.waitsElsewhere = new WaitingClaimLimit(Integer.MAX_VALUE, heapBytes / 8);
     this.large = new RequestBudget(Integer.MAX_VALUE, heapBytes / 2);
     this.largeEnqueues = large.share(LARGE_ENQUEUE_SHARE);
     this.assuredBytes = Math.clamp(assuredBytes, SMALL_BYTES, MOST_ASSURED_BYTES);

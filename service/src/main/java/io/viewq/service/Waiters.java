@@ -56,7 +56,7 @@ final class Waiters implements StateMachine.Listener {
   /** How many of each queue's tasks the claims that were woken for it may take. */
   private final Map<QueueName, Long> spokenFor = new HashMap<>();
 
-  private final OtherWaiters others = new OtherWaiters(this::lookAgain);
+  private final OtherWaiters others;
 
   /** Since when each queue has had tasks that a claim here leaves to others. */
   private final SequencedMap<QueueName, Long> leftSinceMillis = new LinkedHashMap<>();
@@ -66,6 +66,11 @@ final class Waiters implements StateMachine.Listener {
 
   /** Those that must be sent again go with the claims whose wait has ended. */
   final AwaitedResults results = new AwaitedResults(unparked::add);
+
+  /** Takes the node's room for {@link OtherWaiters}. */
+  Waiters(WaitingClaimLimit roomForOthers) {
+    others = new OtherWaiters(roomForOthers, this::lookAgain);
+  }
 
   /** Parks a claim whose queues have no task for it. One that lost a race stays at the front. */
   void park(Call call) {

@@ -49,6 +49,15 @@ public final class WaitingClaimLimit {
     add(zone, 1, bytes);
   }
 
+  /** Takes the room if the zone may have more, and returns whether it did. */
+  synchronized boolean tryToTake(String zone, int bytes) {
+    boolean hasRoom = hasRoomFor(zone);
+    if (hasRoom) {
+      take(zone, bytes);
+    }
+    return hasRoom;
+  }
+
   public void giveBack(String zone, int bytes) {
     add(zone, -1, -bytes);
   }

@@ -25,7 +25,7 @@ final class LogPlayer {
   private long position;
 
   LogPlayer(DispatchConfig config) {
-    state = new StateMachine(config, new MemoryStore(), new Waiters());
+    state = new StateMachine(config, new MemoryStore(), new Waiters(new WaitingClaimLimit(0, 0)));
   }
 
   /** Takes the time as a sample log writes it. */
