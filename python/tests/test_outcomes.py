@@ -24,7 +24,7 @@ STATUSES = {"overloaded": 429, "no_quorum": 503, "outcome_unknown": 504, "disk_f
 def step_of(word: str) -> Step:
     if word.startswith("late:"):
         return dataclasses.replace(step_of(word.removeprefix("late:")), until_copies=2)
-    steps = {"ok": Step(), "lost": LOST, "silent": SILENT}
+    steps = {"ok": Step(body={"state": "ready", "outcome": "aborted", "tasks": []}), "lost": LOST, "silent": SILENT}
     refused = refusal(STATUSES.get(word, 400), word)
     return steps.get(word) or dataclasses.replace(refused, headers="Viewq-Map: c:1\r\n")
 
@@ -33,6 +33,7 @@ def calls(zone: viewq.Zone, session: viewq.Session) -> dict[str, Callable[[], ob
     task = viewq.Claim.of(CLAIM)
     return {
         "enqueue": lambda: session.enqueue("q", viewq.NewTask(0)),
+        "sessionless": lambda: zone.enqueue("q", viewq.NewTask(0, id="t")),
         "claim": lambda: session.claim("q"),
         "claim_wait": lambda: session.claim("q", wait_ms=60_000),
         "claim_task": lambda: session.claim_task("t"),
@@ -61,7 +62,8 @@ class OutcomesTest(ScriptedTest):
                 if error and code:
                     self.assertEqual(error.code, code)
                 if isinstance(error, viewq.OutcomeUnknownError):
-                    self.assertEqual(error.operation_id, "" if name == "open" else "s:1")
+                    has_id = name not in ("open", "sessionless")
+                    self.assertEqual(error.operation_id, "s:1" if has_id else "")
 
     def failure_of(self, name: str, copies: str) -> viewq.ViewqError | None:
         self.play(OPENED)
@@ -73,3 +75,9 @@ class OutcomesTest(ScriptedTest):
         except viewq.ViewqError as error:
             return error
         return None
+
+    def test_a_proxy_may_have_left_a_try_of_an_enqueue_without_a_session(self) -> None:
+        missing = step_of("task_not_found")
+        self.play(dataclasses.replace(missing, headers=missing.headers + "Server: nginx\r\n"))
+        with self.assertRaises(viewq.OutcomeUnknownError):
+            self.connect().enqueue("q", viewq.NewTask(0, id="t"))

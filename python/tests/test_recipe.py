@@ -49,6 +49,12 @@ class RecipeTest(ScriptedTest):
         self.play(SILENT, refusal(400, "invalid_request"))
         self.assertEqual(self.write("cancel"), (504, "outcome_unknown"))
 
+    def test_without_a_session_a_missing_step_refuses_only_one_copy(self) -> None:
+        for operation_id, expected in (("s:1", 404), (None, 504)):
+            self.play(LOST, refusal(404, "task_not_found"))
+            status, _ = self.load()["write"](self.nodes, "/v1/zones/z/enqueue", operation_id, {})
+            self.assertEqual(status, expected)
+
     def test_the_second_copy_takes_a_standby_that_is_replaced_when_lost(self) -> None:
         recipe = self.load()
 

@@ -78,7 +78,7 @@ class Exchange:
         self._token_changes = 0
         self._odd_place: Place | None = None
         self._has_met_others = False
-        self._fate = Fate(request.operation_id, is_change=request.is_change)
+        self._fate = Fate(request)
         self._refusal: ViewqError | None = None
         self._deadline = math.inf
         self._trouble = "No node answered."

@@ -3,9 +3,10 @@
 from viewq.answer import NO_MAP, TURNED_AWAY
 from viewq.attempt import Attempt
 from viewq.errors import AccessError, AccessLostError, OutcomeUnknownError, ViewqError
+from viewq.request import Request
 
 # These come from the operation's record, so they hold for all its copies. Any other refusal speaks
-# only for the copy that it answers.
+# only for the copy that it answers, and so does every refusal of a write without an operation ID.
 _OF_ALL_COPIES = (
     "task_not_found",
     "stale_token",
@@ -20,10 +21,13 @@ _TOO_LATE = ("operation_expired", "session_expired")
 class Fate:
     """What the ended copies of one call have shown."""
 
-    def __init__(self, operation_id: str, *, is_change: bool) -> None:
-        """`operation_id` is of the operation that the call makes or asks about, if any."""
-        self._operation_id = operation_id
-        self._is_change = is_change
+    def __init__(self, request: Request) -> None:
+        self._operation_id = request.operation_id
+        self._is_change = request.is_change
+        self._is_sessionless = request.is_change and not (
+            request.operation_id or request.opening_key
+        )
+        self._of_all_copies = () if self._is_sessionless else _OF_ALL_COPIES
         self._may_be_applied = False
         self._may_have_got_in = False
 
@@ -34,7 +38,8 @@ class Fate:
 
     def depends_on_other_copies(self, refusal: ViewqError) -> bool:
         """Whether their answers could still show the operation to be applied, or not."""
-        return self._is_change and not self._may_be_applied and refusal.code not in _OF_ALL_COPIES
+        is_of_one_copy = refusal.code not in self._of_all_copies
+        return self._is_change and not self._may_be_applied and is_of_one_copy
 
     def report(self, failure: Exception) -> Exception:
         """Returns what the caller must be told, once every copy has been noted."""
@@ -44,7 +49,7 @@ class Fate:
         if self._may_have_got_in and not self._may_be_applied and isinstance(failure, AccessError):
             return _access_lost(self._operation_id, failure)
         is_in_doubt = self._may_be_applied or self._may_have_got_in
-        if is_too_late or (is_in_doubt and code not in _OF_ALL_COPIES):
+        if is_too_late or (is_in_doubt and code not in self._of_all_copies):
             return outcome_unknown(self._operation_id, failure)
         return failure
 
@@ -54,8 +59,13 @@ class Fate:
         The session shows that the token was good once, so it may have ended between the two, and
         not every proxy shows itself. What else keeps a request out differs between tries only by a
         proxy's doing: its own rules, the headers that it adds, or the address that it chooses.
+        Without a session, a step that one try lacks may be there when the other is applied.
         """
-        if (answer := copy.answer) is None or answer.status not in (401, 403, 408, 421):
+        if (answer := copy.answer) is None:
+            return False
+        if self._is_sessionless and answer.error and answer.error.code in _OF_ALL_COPIES:
+            return answer.is_proxied
+        if answer.status not in (401, 403, 408, 421):
             return False
         if answer.status == 401 and self._operation_id:
             return True

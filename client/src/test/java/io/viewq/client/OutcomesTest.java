@@ -9,6 +9,7 @@ import io.viewq.protocol.wire.ClaimedTask;
 import io.viewq.protocol.wire.Configure;
 import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.protocol.wire.Update;
+import io.viewq.protocol.wire.NewTask;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Arrays;
@@ -57,7 +58,7 @@ class OutcomesTest extends ScriptedTest {
     }
     if (error instanceof OutcomeUnknownException unknown) {
       assertThat(unknown.hasId() ? unknown.id().toString() : "")
-          .isEqualTo(name.equals("open") ? "" : "robot:1");
+          .isEqualTo(name.equals("open") || name.equals("sessionless") ? "" : "robot:1");
     }
   }
 
@@ -65,6 +66,7 @@ class OutcomesTest extends ScriptedTest {
     ClaimedTask task = ClaimedTask.newBuilder().setId("t").build();
     return switch (name) {
       case "enqueue" -> session.enqueue("q", "0");
+      case "sessionless" -> session.zone().enqueue("q", List.of(NewTask.newBuilder().setId("t").build()));
       case "claim" -> session.claim("q");
       case "claim_wait" -> session.claim(Duration.ofMinutes(1), "q");
       case "claim_task" -> session.claimTask("t");

@@ -85,4 +85,12 @@ public final class Requests {
   public static boolean isOperation(Request request) {
     return request.getWrite().getSeq() != 0;
   }
+
+  /**
+   * Whether it is a write without an ID. Nothing records its result, so each copy is judged anew,
+   * and no failure says anything of another copy.
+   */
+  public static boolean isSessionless(Request request) {
+    return request.hasWrite() && !isOperation(request);
+  }
 }

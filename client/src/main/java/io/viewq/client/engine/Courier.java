@@ -133,7 +133,7 @@ final class Courier implements Link.Listener {
       alarm.ringNow();
     } else if (!Replies.asksForRetry(reply.getFailure().getCode())) {
       latest.route.onServedBy(from);
-      boolean isDecided = !Fate.refusesOneCopy(reply);
+      boolean isDecided = !Fate.refusesOneCopy(exchange.request(), reply);
       if (isDecided) {
         exchange.onDecided();
       }

@@ -1,5 +1,6 @@
 package io.viewq.client.engine;
 
+import io.viewq.protocol.Requests;
 import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
@@ -107,7 +108,7 @@ public final class Fate {
   }
 
   /** Whether the reply is a failure that says nothing of the operation's other copies. */
-  static boolean refusesOneCopy(Reply reply) {
+  static boolean refusesOneCopy(Request request, Reply reply) {
     switch (reply.getFailure().getCode()) {
       case TASK_NOT_FOUND:
       case STALE_TOKEN:
@@ -115,7 +116,7 @@ public final class Fate {
       case OPERATION_ABORTED:
       case SESSION_SUPERSEDED:
       case OPERATION_EXPIRED:
-        return false;
+        return Requests.isSessionless(request);
       default:
         return reply.hasFailure();
     }
@@ -135,7 +136,7 @@ public final class Fate {
         // This is the client's own refusal, on the caller's thread. A node's ends no request.
         return hasStartedChange;
       default:
-        return refusesOneCopy(reply) && mayBeApplied();
+        return refusesOneCopy(request, reply) && mayBeApplied();
     }
   }
 

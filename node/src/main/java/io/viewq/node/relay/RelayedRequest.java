@@ -150,8 +150,7 @@ final class RelayedRequest implements Caller {
 
   /**
    * Answers the caller, unless that has been done. A refusal speaks only for the copy that it
-   * answers, so after a copy was lost it must not tell the caller that nothing was applied. Only a
-   * failure that is the operation's result has a position, and speaks for all copies.
+   * answers, so after a copy was lost it must not tell the caller that nothing was applied. 
    */
   @Override
   public void reply(Reply reply) {
@@ -160,14 +159,15 @@ final class RelayedRequest implements Caller {
     if (chance != null && chance.isWorthIt().getAsBoolean() && mayTryAgainAfter(reply)) {
       chance.taker().accept(this);
     } else if (end()) {
-      boolean isRefusal = reply.hasFailure() && reply.getPosition() == 0;
-      caller.reply(isRefusal && mayBeApplied ? RoutingRefusals.OUTCOME_UNKNOWN : reply);
+      caller.reply(mayBeApplied && refusesOneCopy(reply) ? RoutingRefusals.OUTCOME_UNKNOWN : reply);
     }
   }
 
   @Override
   public void replyStored(byte[] result) {
-    if (end()) {
+    if (mayBeApplied && request.isSessionless()) {
+      Caller.super.replyStored(result);
+    } else if (end()) {
       caller.replyStored(result);
     }
   }
@@ -200,6 +200,11 @@ final class RelayedRequest implements Caller {
       freeRoom.run();
     }
     return isFirst;
+  }
+
+  /** A failure with a position is a result, which an operation's record keeps for all copies. */
+  private boolean refusesOneCopy(Reply reply) {
+    return reply.hasFailure() && (reply.getPosition() == 0 || request.isSessionless());
   }
 
   private boolean mayTryAgainAfter(Reply reply) {

@@ -483,6 +483,23 @@ class RouterTest {
   }
 
   @Test
+  void afterALostCopyAMissingStepIsFinalOnlyForAnOperation() throws Exception {
+    NewTask.Builder task = NewTask.newBuilder().setId("pack").setPayload(ByteString.copyFromUtf8("0")).addAfter("pick");
+    Write.Builder write = Write.newBuilder().setEnqueue(Enqueue.newBuilder().setQueue("q").addTasks(task));
+    RecordingCaller webhook = node(4).ask(Request.newBuilder().setWrite(write));
+    RecordingCaller device = node(4).ask(Request.newBuilder().setWrite(write.setSession("s").setSeq(1)));
+    arrivalAt(1);
+    arrivalAt(1);
+    node(1).close();
+    Reply missing = Replies.failure(ErrorCode.TASK_NOT_FOUND, "none").toBuilder().setPosition(9).build();
+    arrivalAt(2).caller.reply(missing);
+    arrivalAt(2).caller.reply(missing);
+
+    assertThat(codeOf(webhook)).isEqualTo(ErrorCode.OUTCOME_UNKNOWN);
+    assertThat(codeOf(device)).isEqualTo(ErrorCode.TASK_NOT_FOUND);
+  }
+
+  @Test
   void afterALostCopyReachingNoReplicaDoesNotMeanThatNothingWasApplied() throws Exception {
     RecordingCaller writer = node(4).ask(claim(0));
     arrivalAt(1);

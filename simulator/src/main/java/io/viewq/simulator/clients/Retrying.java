@@ -11,7 +11,7 @@ import java.util.function.Consumer;
  * One request that the checkers do not see. It goes to one node after another until it has a final
  * answer.
  */
-final class Retrying implements Caller {
+final class Retrying {
   private static final int RETRY_MILLIS = 400;
 
   private final Clients clients;
@@ -28,15 +28,19 @@ final class Retrying implements Caller {
 
   void send() {
     if (!isOver) {
-      Node node = clients.dice.pick(clients.cluster.nodes());
-      int group = clients.cluster.registry().groupOf(request.getZone());
-      node.onClientThread(() -> node.submit(group, Clients.validate(request), this));
+      sendOneCopy(clients, request, this::reply);
       clients.world.scheduler().afterMillis(RETRY_MILLIS, this::send);
     }
   }
 
-  @Override
-  public void reply(Reply reply) {
+  /** Asks any node, which may never answer. */
+  static void sendOneCopy(Clients clients, Request request, Consumer<Reply> then) {
+    Node node = clients.dice.pick(clients.cluster.nodes());
+    int group = clients.cluster.registry().groupOf(request.getZone());
+    node.onClientThread(() -> node.submit(group, Clients.validate(request), new Staying(then)));
+  }
+
+  private void reply(Reply reply) {
     if (!isOver && !Replies.asksForRetry(reply.getFailure().getCode())) {
       isOver = true;
       clients.noteEnded();
@@ -44,8 +48,15 @@ final class Retrying implements Caller {
     }
   }
 
-  @Override
-  public boolean isGone() {
-    return false;
+  private record Staying(Consumer<Reply> then) implements Caller {
+    @Override
+    public void reply(Reply reply) {
+      then.accept(reply);
+    }
+
+    @Override
+    public boolean isGone() {
+      return false;
+    }
   }
 }

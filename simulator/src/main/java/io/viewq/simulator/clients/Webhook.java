@@ -11,7 +11,11 @@ import io.viewq.protocol.wire.Request;
 import io.viewq.protocol.wire.Write;
 import io.viewq.simulator.check.CheckFailure;
 import io.viewq.simulator.core.Dice;
+import io.viewq.protocol.wire.ErrorCode;
+import io.viewq.protocol.wire.GetTask;
+import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 
@@ -25,7 +29,9 @@ final class Webhook {
   private final Dice dice;
   private final Set<String> acknowledged = new HashSet<>();
   private final Set<String> created = new HashSet<>();
+  private final List<String> refused = new ArrayList<>();
   private int newest;
+  private int packs;
 
   Webhook(Workload workload, String zone, Dice dice) {
     this.workload = workload;
@@ -38,12 +44,20 @@ final class Webhook {
       return;
     } else if (workload.hasAisles()) {
       enqueue();
+      if (dice.chance(0.2)) {
+        sendPackBeforeItsPick();
+      }
     }
     workload.clients.world.scheduler().afterMicros(workload.thinkMicros(), this::act);
   }
 
   /** Every enqueue must have had its answer. */
   void audit() {
+    for (String id : refused) {
+      send(
+          Request.newBuilder().setGetTask(GetTask.newBuilder().setTask(id)),
+          reply -> require(!reply.hasTask(), "a task exists that was refused", reply));
+    }
     send(
         Request.newBuilder().setListQueues(ListQueues.getDefaultInstance()),
         reply ->
@@ -56,17 +70,42 @@ final class Webhook {
 
   private void enqueue() {
     int first = dice.chance(0.3) ? dice.between(0, newest) : newest++;
+    enqueue(first, first + dice.between(0, 2));
+  }
+
+  private void enqueue(int first, int last) {
     Enqueue.Builder enqueue = Enqueue.newBuilder().setQueue(Queues.PICK);
-    for (int number = first + dice.between(0, 2); number >= first; number--) {
-      enqueue.addTasks(
-          NewTask.newBuilder()
-              .setId("order-" + number)
-              .setPayload(ByteString.copyFromUtf8(Integer.toString(number))));
+    for (int number = last; number >= first; number--) {
+      enqueue.addTasks(task("order-", number));
     }
     Set<String> known = Set.copyOf(acknowledged);
-    send(
-        Request.newBuilder().setWrite(Write.newBuilder().setEnqueue(enqueue)),
-        reply -> check(reply, known));
+    send(requestFor(enqueue), reply -> check(reply, known));
+  }
+
+  /** It sends one copy, so a refusal must be final, though the missing pick follows at once. */
+  private void sendPackBeforeItsPick() {
+    int number = -++packs;
+    NewTask.Builder pack = task("pack", number).addAfter("order-" + number);
+    Request.Builder request = requestFor(Enqueue.newBuilder().setQueue(Queues.PICK).addTasks(pack));
+    Retrying.sendOneCopy(
+        workload.clients,
+        request.setZone(zone).build(),
+        reply -> {
+          if (reply.getFailure().getCode() == ErrorCode.TASK_NOT_FOUND && !workload.isStopped()) {
+            refused.add(pack.getId());
+            enqueue(number, number);
+          }
+        });
+  }
+
+  private static NewTask.Builder task(String prefix, int number) {
+    return NewTask.newBuilder()
+        .setId(prefix + number)
+        .setPayload(ByteString.copyFromUtf8(Integer.toString(number)));
+  }
+
+  private static Request.Builder requestFor(Enqueue.Builder enqueue) {
+    return Request.newBuilder().setWrite(Write.newBuilder().setEnqueue(enqueue));
   }
 
   /** Takes the ids that had been acknowledged when the request was first sent. */
