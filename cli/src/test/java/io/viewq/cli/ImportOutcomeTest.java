@@ -233,6 +233,46 @@ class ImportOutcomeTest {
   }
 
   @Test
+  void aLabelledFileIsTheSameWithItsLocksInAnotherOrder() throws IOException {
+    String options = "--zone reordered --queue q --label noon --format jsonl";
+    succeed(loadAsItSays(options, rowsWithLocks("p1 a7", "a7 p1", "p2 a7")));
+
+    assertThat(succeed(loadAsItSays(options, rowsWithLocks("a7 p2", "a7 p1", "a7 p1"))).out())
+        .contains("3 tasks were there already");
+  }
+
+  /** The ids and hashes are those that release 0.5.0 makes for this file, in whose order they lie. */
+  @Test
+  void anImportThatRelease050BeganIsFinished() throws IOException {
+    NewTask.Builder task =
+        NewTask.newBuilder().setPayload(ByteString.copyFromUtf8("1")).addLocks("p1").addLocks("a7");
+    Enqueue firstBatch =
+        Enqueue.newBuilder()
+            .setQueue("q")
+            .setLabel(Label.newBuilder().setName(2943187765731340015L).setFile(5610252941937290647L))
+            .addTasks(task.setId("a7f61c51f96063305ffd346f-1"))
+            .addTasks(task.setId("82f68322741b04799ad86017-1"))
+            .build();
+    try (ViewqClient client = cluster.operator().javaClient(List.of(cluster.address(1))).build()) {
+      client.zone("sorted").openSession().run().enqueue(firstBatch).run();
+    }
+    String options = "--zone sorted --queue q --label noon --format jsonl";
+    String file = rowsWithLocks("p1 a7", "a7 p1", "p2 a7");
+
+    assertThat(succeed(loadAsItSays(options, file)).out())
+        .contains("1 task was added. 2 tasks were there already");
+    assertThat(succeed(loadAsItSays(options, file)).out()).contains("3 tasks were there already");
+  }
+
+  private static String rowsWithLocks(String... pairs) {
+    StringBuilder rows = new StringBuilder();
+    for (String pair : pairs) {
+      rows.append("{\"payload\": 1, \"locks\": [\"%s\"]}\n".formatted(pair.replace(" ", "\", \"")));
+    }
+    return rows.toString();
+  }
+
+  @Test
   void aRowThatIsOtherWorkThanItsIdsTaskIsNamedEvenOnceThatIsCompleted() throws IOException {
     String table = "id,sku\no-1,S-1\n";
     succeed(load("other", table));

@@ -829,6 +829,28 @@ class ImportReadingTest extends CommandTest {
     assertRefused(check("id,aisle,lock\no1,a7,p1\n", "--map=aisle=lock"), "COLUMN=locks");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"{}", "{p1}", "['p1']", "(p1)", "ARRAY[p1]", "c(p1)", "p1 + a7", "\"p1\na7\"", "\u200B[p1]", "p1、a7", "\"p1,a7\""})
+  void aListInAnotherNotationIsNotTakenForOneLock(String cell) throws IOException {
+    for (String heading : List.of("lock", "locks")) {
+      assertRefused(check("id,%s\no1,%s\n".formatted(heading, cell)), "may be one name or several");
+    }
+  }
+
+  @Test
+  void anOptionSettlesThatSuchACellIsOneLockOrNone() throws IOException {
+    assertThat(check("id,lock\no1,{p1}\n", "--trust-names").out()).contains("With a lock: 1");
+    assertThat(check("id,locks\no1,{p1}\n", "--literal={p1}").out()).contains("With a lock: 1");
+    assertThat(check("id,locks\no1,{}\no2,(null)\n", "--none={}").out()).contains("With a lock: 0");
+    assertThat(check("id,lock\no1,Bay 3 (north)\n").out()).contains("With a lock: 1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"lock,aisle_lock", "Lock 2,lock", "locks,AisleLock", "lock,aislelock"})
+  void aSecondLocksColumnDoesNotGoIntoThePayload(String headings) throws IOException {
+    assertRefused(check("id,%s\no1,p1,a7\n".formatted(headings)), "looks like a second lock");
+  }
+
   @Test
   void aRowKeepsItsMadeUpIdHoweverItsPayloadIsSaved() throws IOException {
     String lines =

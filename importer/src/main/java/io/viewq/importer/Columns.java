@@ -36,13 +36,12 @@ import tools.jackson.core.io.JsonStringEncoder;
 final class Columns {
   private static final Pattern OTHER_DELIMITER = Pattern.compile("[,;|\t]");
 
-  private static final Pattern JSON_ARRAY = Pattern.compile("(?s)\\s*\\[\\s*[\"\\]].*");
-
   private static final int USUAL_PAYLOAD_CHARS = 256;
 
   private final long headerLine;
   private final List<String> header;
   private final Destination defaults;
+  private final LockCells lockCells;
   private final Map<Field, Integer> taskFields = new EnumMap<>(Field.class);
   private final SequencedMap<String, Integer> payloadFields = new LinkedHashMap<>();
 
@@ -52,7 +51,8 @@ final class Columns {
   /** The columns whose use an option has settled. */
   private final Set<Integer> settled = new HashSet<>();
 
-  Columns(long headerLine, List<String> header, TableFormat options, Destination defaults) {
+  Columns(long headerLine, List<String> header, TableFormat options, Values values, Destination defaults) {
+    this.lockCells = new LockCells(values);
     this.headerLine = headerLine;
     this.header = header;
     this.defaults = defaults;
@@ -126,18 +126,19 @@ final class Columns {
     Optional.ofNullable(cell(Field.ID, cells)).ifPresent(task::setId);
     String lock = cell(Field.LOCK, cells);
     if (lock != null) {
-      task.setLock(oneLockIn(lock));
+      task.setLock(lockCells.one(lock));
     }
     Optional.ofNullable(cell(Field.REPLY_TO, cells)).ifPresent(task::setReplyTo);
     Optional.ofNullable(cell(Field.TAG, cells)).ifPresent(task::setTag);
     String after = cell(Field.AFTER, cells);
     if (after != null) {
       task.addAllAfter(
-          JSON_ARRAY.matcher(after).matches() ? TaskLine.readAfter(after) : List.of(after));
+          LockCells.JSON_ARRAY.matcher(after).matches() ? TaskLine.readAfter(after) : List.of(after));
     }
     task.setOnCancelled(onCancelledIn(cell(Field.ON_CANCELLED, cells)));
     for (int column : lockColumns) {
-      task.addAllLocks(locksIn(column < cells.size() ? cells.get(column) : ""));
+      String cell = column < cells.size() ? cells.get(column) : "";
+      task.addAllLocks(lockCells.several(cell, /* isOnlyColumn= */ lockColumns.size() == 1));
     }
     return new Source.Parsed(
         cell(Field.ZONE, cells),
@@ -155,28 +156,6 @@ final class Columns {
       return OnCancelled.CANCEL;
     }
     throw invalid("`on_cancelled` is '%.60s'. Write cancel or continue.".formatted(word));
-  }
-
-  private static String oneLockIn(String cell) throws InvalidRequestException {
-    if (JSON_ARRAY.matcher(cell).matches()) {
-      throw invalid(
-          "`lock` is the list %s, but takes one name. Give --map 'COLUMN=locks'.".formatted(cell));
-    }
-    return cell;
-  }
-
-  /** A list that was taken for one name would lock nothing that other tasks need. */
-  private List<String> locksIn(String cell) throws InvalidRequestException {
-    // Where each lock has a column of its own, a space is part of a name, as in "Aisle 3".
-    boolean mayBeSpacedList = lockColumns.size() == 1 && cell.strip().contains(" ");
-    if (JSON_ARRAY.matcher(cell).matches()) {
-      return TaskLine.readLocks(cell);
-    } else if (OTHER_DELIMITER.matcher(cell).find() || cell.startsWith("[") || mayBeSpacedList) {
-      throw invalid(
-          "`locks` is '%s', which may be one name or several. Write it as a JSON array, such as [\"a\", \"b\"]."
-              .formatted(cell));
-    }
-    return cell.isEmpty() ? List.of() : List.of(cell);
   }
 
   /** A warehouse's own column Zone, of freezers and docks, would override all of --zone. */
@@ -257,6 +236,11 @@ final class Columns {
               && Field.resembledBy(name).contains(Field.AFTER)) {
             doubts.add(
                 "`%s` looks like a second `after`: if it is, put a row's ids in one cell, as [\"a\", \"b\"]."
+                    .formatted(name));
+          } else if ((taskFields.containsKey(Field.LOCK) || !lockColumns.isEmpty())
+              && Field.resembledBy(name).contains(Field.LOCK)) {
+            doubts.add(
+                "`%s` looks like a second lock: if it is, give it and each other lock's column to --map 'COLUMN=locks'."
                     .formatted(name));
           } else if (!fields.isEmpty()) {
             // A lock's or a zone's ID is that lock or zone.

@@ -67,7 +67,7 @@ public final class Csv implements Source {
     this.header = first.cells().stream().map(Spelling::visible).toList();
     headings.addAll(header);
     List<String> names = options.names().isEmpty() ? header : options.names();
-    this.columns = new Columns(first.line(), names, options, defaults);
+    this.columns = new Columns(first.line(), names, options, values, defaults);
     if (needsIds) {
       columns.requireId();
     }

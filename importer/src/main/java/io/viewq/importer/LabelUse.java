@@ -12,6 +12,7 @@ import io.viewq.protocol.wire.Search;
 import io.viewq.protocol.wire.Sought;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SortedSet;
@@ -53,7 +54,9 @@ public final class LabelUse {
     reader.finish();
     // One match is enough. Release 0.4.0 let a file grow, and told only the queues that gained
     // rows.
-    if (earlier.values().stream().noneMatch(label -> ids.isHashOfFile(label.getFile()))) {
+    List<Long> matches = earlier.values().stream().map(LabelInfo::getFile).filter(ids::isHashOfFile).toList();
+    matches.forEach(ids::continueImportOf);
+    if (matches.isEmpty()) {
       earlier.keySet().forEach(this::refuse);
       searchElsewhere(file.named(), file.queues());
     }

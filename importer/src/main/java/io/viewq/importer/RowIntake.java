@@ -197,7 +197,7 @@ public final class RowIntake {
   private void take(Good good) {
     MadeUpIds.RowHashes idHashes = good.idHashes();
     if (idHashes != null) {
-      Batch.Row.setCopy(good.encoded(), ids.count(idHashes));
+      Batch.Row.setCopy(good.encoded(), ids.count(idHashes, good.line()));
     }
     if (summary.add(good.destination(), good.task(), good.hasPriority()) && !good.isLiteral()) {
       clashes.add(good.destination(), good.line());

@@ -96,6 +96,11 @@ public final class Values {
     return literals.contains(text);
   }
 
+  /** Whether it stands for an empty cell. */
+  boolean meansNone(String text) {
+    return nones.contains(text) || isPlaceholder(text);
+  }
+
   public List<String> changes() {
     return changes.entrySet().stream()
         .map(change -> change.getKey().describe(change.getValue().sum()))
@@ -197,10 +202,7 @@ public final class Values {
     if (!value.equals(written)) {
       count(new Change(field, /* isPlaceholder= */ false));
     }
-    if (value.startsWith("=")) {
-      Matcher formula = TEXT_FORMULA.matcher(value);
-      value = formula.matches() ? formula.group(1).strip() : value;
-    }
+    value = withoutFormula(value);
     // NA is also a region.
     boolean isRegion =
         (field == Field.ZONE || field == Field.QUEUE) && value.equalsIgnoreCase("NA");
@@ -209,6 +211,14 @@ public final class Values {
       return null;
     }
     return value.isEmpty() ? null : value;
+  }
+
+  static String withoutFormula(String value) {
+    if (!value.startsWith("=")) {
+      return value;
+    }
+    Matcher formula = TEXT_FORMULA.matcher(value);
+    return formula.matches() ? formula.group(1).strip() : value;
   }
 
   private static void checkUndamaged(Field field, String name) throws InvalidRequestException {
