@@ -24,7 +24,8 @@ STATUSES = {"overloaded": 429, "no_quorum": 503, "outcome_unknown": 504, "disk_f
 def step_of(word: str) -> Step:
     if word.startswith("late:"):
         return dataclasses.replace(step_of(word.removeprefix("late:")), until_copies=2)
-    steps = {"ok": Step(body={"state": "ready", "outcome": "aborted", "tasks": []}), "lost": LOST, "silent": SILENT}
+    result = Step(body={"state": "ready", "outcome": "aborted", "tasks": []})
+    steps = {"ok": result, "lost": LOST, "silent": SILENT}
     refused = refusal(STATUSES.get(word, 400), word)
     return steps.get(word) or dataclasses.replace(refused, headers="Viewq-Map: c:1\r\n")
 

@@ -241,7 +241,9 @@ class ImportOutcomeTest {
         .contains("3 tasks were there already");
   }
 
-  /** The ids and hashes are those that release 0.5.0 makes for this file, in whose order they lie. */
+  /**
+   * The ids and hashes are those that release 0.5.0 makes for this file, in whose order they lie.
+   */
   @Test
   void anImportThatRelease050BeganIsFinished() throws IOException {
     NewTask.Builder task =
@@ -249,7 +251,8 @@ class ImportOutcomeTest {
     Enqueue firstBatch =
         Enqueue.newBuilder()
             .setQueue("q")
-            .setLabel(Label.newBuilder().setName(2943187765731340015L).setFile(5610252941937290647L))
+            .setLabel(
+                Label.newBuilder().setName(2943187765731340015L).setFile(5610252941937290647L))
             .addTasks(task.setId("a7f61c51f96063305ffd346f-1"))
             .addTasks(task.setId("82f68322741b04799ad86017-1"))
             .build();

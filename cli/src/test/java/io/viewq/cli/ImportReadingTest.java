@@ -451,7 +451,7 @@ class ImportReadingTest extends CommandTest {
         "id,Ship after,Alter,Tax,Tab,Bag,Stage\no1,1,1,1,1,1,1\no2,1,1,1,1,1,1\n",
         "Artikel,Menge\nSchraube,3\nMutter,4\n",
         "block,dock,clock,stock,loc,done,valid,paid,Time zone,Product ID\n1,1,1,1,1,1,1,1,1,1\n1,1,1,1,1,1,1,1,1,1\n",
-        "id,lock,Order ID,Door lock\no1,p1,7,y\no2,p1,7,n\n",
+        "id,lock,Order ID\no1,p1,7\no2,p1,7\n",
         "id,2025,address1\no1,5,Main St 1\no2,6,Elm St 2\n",
         "id,sku\no1,lock\no2,queue\n",
         "id,\"a;b\",\"c|d\"\no1,x;y,z\no2,x,z\n",
@@ -830,7 +830,20 @@ class ImportReadingTest extends CommandTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"{}", "{p1}", "['p1']", "(p1)", "ARRAY[p1]", "c(p1)", "p1 + a7", "\"p1\na7\"", "\u200B[p1]", "p1、a7", "\"p1,a7\""})
+  @ValueSource(
+      strings = {
+        "{}",
+        "{p1}",
+        "['p1']",
+        "(p1)",
+        "ARRAY[p1]",
+        "c(p1)",
+        "p1 + a7",
+        "\"p1\na7\"",
+        "\u200B[p1]",
+        "p1、a7",
+        "\"p1,a7\""
+      })
   void aListInAnotherNotationIsNotTakenForOneLock(String cell) throws IOException {
     for (String heading : List.of("lock", "locks")) {
       assertRefused(check("id,%s\no1,%s\n".formatted(heading, cell)), "may be one name or several");
@@ -846,7 +859,14 @@ class ImportReadingTest extends CommandTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"lock,aisle_lock", "Lock 2,lock", "locks,AisleLock", "lock,aislelock"})
+  @ValueSource(
+      strings = {
+        "lock,aisle_lock",
+        "Lock 2,lock",
+        "locks,AisleLock",
+        "lock,aislelock",
+        "lock,Door lock"
+      })
   void aSecondLocksColumnDoesNotGoIntoThePayload(String headings) throws IOException {
     assertRefused(check("id,%s\no1,p1,a7\n".formatted(headings)), "looks like a second lock");
   }

@@ -8,8 +8,8 @@ import io.viewq.client.FakeNode.Received;
 import io.viewq.protocol.wire.ClaimedTask;
 import io.viewq.protocol.wire.Configure;
 import io.viewq.protocol.wire.ErrorCode;
-import io.viewq.protocol.wire.Update;
 import io.viewq.protocol.wire.NewTask;
+import io.viewq.protocol.wire.Update;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Arrays;
@@ -66,7 +66,8 @@ class OutcomesTest extends ScriptedTest {
     ClaimedTask task = ClaimedTask.newBuilder().setId("t").build();
     return switch (name) {
       case "enqueue" -> session.enqueue("q", "0");
-      case "sessionless" -> session.zone().enqueue("q", List.of(NewTask.newBuilder().setId("t").build()));
+      case "sessionless" ->
+          session.zone().enqueue("q", List.of(NewTask.newBuilder().setId("t").build()));
       case "claim" -> session.claim("q");
       case "claim_wait" -> session.claim(Duration.ofMinutes(1), "q");
       case "claim_task" -> session.claimTask("t");

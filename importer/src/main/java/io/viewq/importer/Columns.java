@@ -51,7 +51,12 @@ final class Columns {
   /** The columns whose use an option has settled. */
   private final Set<Integer> settled = new HashSet<>();
 
-  Columns(long headerLine, List<String> header, TableFormat options, Values values, Destination defaults) {
+  Columns(
+      long headerLine,
+      List<String> header,
+      TableFormat options,
+      Values values,
+      Destination defaults) {
     this.lockCells = new LockCells(values);
     this.headerLine = headerLine;
     this.header = header;
@@ -133,7 +138,9 @@ final class Columns {
     String after = cell(Field.AFTER, cells);
     if (after != null) {
       task.addAllAfter(
-          LockCells.JSON_ARRAY.matcher(after).matches() ? TaskLine.readAfter(after) : List.of(after));
+          LockCells.JSON_ARRAY.matcher(after).matches()
+              ? TaskLine.readAfter(after)
+              : List.of(after));
     }
     task.setOnCancelled(onCancelledIn(cell(Field.ON_CANCELLED, cells)));
     for (int column : lockColumns) {

@@ -16,7 +16,8 @@ public enum Field {
   PAYLOAD("payload.+|.+payload"),
   PRIORITY("pri|prio|prty|prior[iy].+|.+priority|urgency"),
   DELAY_MS("delay.*|.+delay(ms)?"),
-  LOCK("lock(ed|ing|(id|key|name|no|nr)s?|list)|(pallet|bin|task|resource|aisle|dock|door|lane|rack|shelf|slot|location|station|first|second|other|extra)lock.*|mutex|sperren?|verrous?"),
+  LOCK(
+      "lock(ed|ing|(id|key|name|no|nr)s?|list)|(pallet|bin|task|resource|aisle|dock|door|lane|rack|shelf|slot|location|station|first|second|other|extra)lock.*|mutex|sperren?|verrous?"),
   LOCKS(""),
   TAG("(task|wave)tags?|t+a+g+s?|tga|atg|tg|ta[fhv]|t[qsz]g|tag(id|name)"),
   AFTER(

@@ -54,7 +54,8 @@ public final class LabelUse {
     reader.finish();
     // One match is enough. Release 0.4.0 let a file grow, and told only the queues that gained
     // rows.
-    List<Long> matches = earlier.values().stream().map(LabelInfo::getFile).filter(ids::isHashOfFile).toList();
+    List<Long> matches =
+        earlier.values().stream().map(LabelInfo::getFile).filter(ids::isHashOfFile).toList();
     matches.forEach(ids::continueImportOf);
     if (matches.isEmpty()) {
       earlier.keySet().forEach(this::refuse);

@@ -54,7 +54,11 @@ record LockCells(Values values) {
         && !isSettled(cell, seen)) {
       throw invalid(
           "`locks` is '%s', which may be one name or several. Write it as a JSON array, such as [\"a\", \"b\"], or give %s."
-              .formatted(cell, isOnlyColumn ? "--map 'COLUMN=lock' if each cell is one name" : "it to --literal"));
+              .formatted(
+                  cell,
+                  isOnlyColumn
+                      ? "--map 'COLUMN=lock' if each cell is one name"
+                      : "it to --literal"));
     }
     return cell.isEmpty() ? List.of() : List.of(cell);
   }

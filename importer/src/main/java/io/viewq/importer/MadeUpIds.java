@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Names a row that has no id after the label, the row's queue and task, and its number among equal
  * rows. No other row has a part in it, so a file gets the same ids in any order, on any machine.
- * Nor has the order of its locks, or of the ids in its {@code after}. Without a label, today's order would be dropped as a repeat of an equal one of yesterday.
+ * Nor has the order of its locks, or of the ids in its {@code after}. Without a label, today's
+ * order would be dropped as a repeat of an equal one of yesterday.
  */
 public final class MadeUpIds {
   private static final int ID_BYTES = 12;
@@ -132,7 +133,8 @@ public final class MadeUpIds {
       return task;
     }
     byte[] hash = hash(to, contentsOf(sortsLists ? sorted(task) : task));
-    int copy = sortsLists ? row.copy() : requireNonNullElse(otherNumbers.get(row.line()), row.copy());
+    int copy =
+        sortsLists ? row.copy() : requireNonNullElse(otherNumbers.get(row.line()), row.copy());
     return task.toBuilder().setId(HexFormat.of().formatHex(hash, 0, ID_BYTES) + '-' + copy).build();
   }
 

@@ -4,8 +4,8 @@ import java.util.Arrays;
 import java.util.HexFormat;
 
 /**
- * Finds a row that was changed in place and never put. Such a change lasts only until the row leaves
- * the cache, which happens at another moment on each replica.
+ * Finds a row that was changed in place and never put. Such a change lasts only until the row
+ * leaves the cache, which happens at another moment on each replica.
  */
 public final class CleanRowAudit {
   private CleanRowAudit() {}
@@ -19,7 +19,8 @@ public final class CleanRowAudit {
       boolean isDropped = stored == null && slot.rows.table == Table.HASHES;
       if (!isDropped && !Arrays.equals(stored, cached)) {
         throw new AssertionError(
-            "row %s was changed from %s to %s, and not saved".formatted(hex(slot.keyBytes), hex(stored), hex(cached)));
+            "row %s was changed from %s to %s, and not saved"
+                .formatted(hex(slot.keyBytes), hex(stored), hex(cached)));
       }
     }
   }

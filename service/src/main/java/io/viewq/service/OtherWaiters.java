@@ -21,7 +21,8 @@ import org.jspecify.annotations.Nullable;
  * The claims that are parked on other replicas, as far as the log shows them: a probe that finds
  * nothing parks again where it came from. Without this, the replica that hears of a task first
  * would always get it. Like the {@link Waiters}, it only steers calls, so it may be wrong or
- * forget, and it takes in nothing while the node's room for such claims is full. See journal/decisions/waiting-at-any-node.md.
+ * forget, and it takes in nothing while the node's room for such claims is full. See
+ * journal/decisions/waiting-at-any-node.md.
  */
 final class OtherWaiters {
   /** Further claims compete by their speed, until older ones have made room. */

@@ -54,7 +54,8 @@ public final class RequestMemory {
   /**
    * Makes the budgets of one node.
    *
-   * @param heapBytes for waiting claims, and as much again for all other requests together. What is known of the claims that wait at other nodes takes another eighth
+   * @param heapBytes for waiting claims, and as much again for all other requests together. What is
+   *     known of the claims that wait at other nodes takes another eighth
    * @param assuredBytes for each group, when that is used up
    * @param largeInFlightBytes the size of the large requests in flight, with that of their answers
    */

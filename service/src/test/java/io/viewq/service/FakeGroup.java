@@ -328,7 +328,9 @@ final class FakeGroup implements Clock {
     }
 
     long storedTasks() {
-      return new StateMachine(config, store, new Waiters(new WaitingClaimLimit(0, 0))).board().taskCount();
+      return new StateMachine(config, store, new Waiters(new WaitingClaimLimit(0, 0)))
+          .board()
+          .taskCount();
     }
 
     /** Returns what the entries that it has not heard would do to its state. */

@@ -99,14 +99,16 @@ class MemoryBoundsTest {
   void theResultsOfOneDeliveryGoToTheStoreAsTheyPileUpAndACrashThenChangesNothing()
       throws Exception {
     MemoryStore store = new MemoryStore();
-    StateMachine crashed = new StateMachine(CONFIG, store, new Waiters(new WaitingClaimLimit(0, 0)));
+    StateMachine crashed =
+        new StateMachine(CONFIG, store, new Waiters(new WaitingClaimLimit(0, 0)));
     List<Reply> before = claimOneTaskAgainAndAgain(crashed);
 
     try (Cursor results = store.scan(Table.RESULTS, new byte[0], new byte[] {-1})) {
       assertThat(results.next()).isTrue();
     }
     assertThat(store.checkpoint()).isEqualTo(Checkpoint.ORIGIN);
-    StateMachine restarted = new StateMachine(CONFIG, store, new Waiters(new WaitingClaimLimit(0, 0)));
+    StateMachine restarted =
+        new StateMachine(CONFIG, store, new Waiters(new WaitingClaimLimit(0, 0)));
     assertThat(claimOneTaskAgainAndAgain(restarted)).isEqualTo(before);
     assertThat(restarted.resultDigest()).isEqualTo(crashed.resultDigest());
   }

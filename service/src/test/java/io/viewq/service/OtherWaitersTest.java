@@ -18,7 +18,8 @@ class OtherWaitersTest {
 
   @Test
   void allGroupsTogetherStayWithinTheRoom() {
-    long remembered = IntStream.range(0, 8).mapToLong(group -> flood(newGroup(), "z" + group)).sum();
+    long remembered =
+        IntStream.range(0, 8).mapToLong(group -> flood(newGroup(), "z" + group)).sum();
 
     assertThat(remembered * QUEUES * NAME_LETTERS).isBetween(1L, (long) ROOM_BYTES);
   }

@@ -31,7 +31,10 @@ public record MemoryPlan(long heapBytes, long storeBytes) {
     return sixtyFourths(2);
   }
 
-  /** Requests that the dispatchers have under way. Waiting claims have as much again, and those that wait at other nodes an eighth of that. */
+  /**
+   * Requests that the dispatchers have under way. Waiting claims have as much again, and those that
+   * wait at other nodes an eighth of that.
+   */
   public long requestBytes() {
     return sixtyFourths(8);
   }

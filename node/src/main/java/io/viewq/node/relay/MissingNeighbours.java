@@ -35,6 +35,7 @@ final class MissingNeighbours {
     }
     return missingSinceMillis == NEVER
         ? Waits.NONE
-        : new Waits((int) Math.min(nowMillis - missingSinceMillis, HolderWaits.SILENCE_MILLIS), Map.of());
+        : new Waits(
+            (int) Math.min(nowMillis - missingSinceMillis, HolderWaits.SILENCE_MILLIS), Map.of());
   }
 }

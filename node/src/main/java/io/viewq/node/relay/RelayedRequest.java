@@ -150,7 +150,7 @@ final class RelayedRequest implements Caller {
 
   /**
    * Answers the caller, unless that has been done. A refusal speaks only for the copy that it
-   * answers, so after a copy was lost it must not tell the caller that nothing was applied. 
+   * answers, so after a copy was lost it must not tell the caller that nothing was applied.
    */
   @Override
   public void reply(Reply reply) {

@@ -51,9 +51,6 @@ final class WaitTrees {
   }
 
   private static List<NodeId> nodes(Topology newest, Predicate<Member> isInTree) {
-    return newest.nodes().stream()
-        .filter(isInTree)
-        .map(Member::node)
-        .toList();
+    return newest.nodes().stream().filter(isInTree).map(Member::node).toList();
   }
 }

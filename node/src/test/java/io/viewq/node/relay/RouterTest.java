@@ -484,14 +484,21 @@ class RouterTest {
 
   @Test
   void afterALostCopyAMissingStepIsFinalOnlyForAnOperation() throws Exception {
-    NewTask.Builder task = NewTask.newBuilder().setId("pack").setPayload(ByteString.copyFromUtf8("0")).addAfter("pick");
-    Write.Builder write = Write.newBuilder().setEnqueue(Enqueue.newBuilder().setQueue("q").addTasks(task));
+    NewTask.Builder task =
+        NewTask.newBuilder()
+            .setId("pack")
+            .setPayload(ByteString.copyFromUtf8("0"))
+            .addAfter("pick");
+    Write.Builder write =
+        Write.newBuilder().setEnqueue(Enqueue.newBuilder().setQueue("q").addTasks(task));
     RecordingCaller webhook = node(4).ask(Request.newBuilder().setWrite(write));
-    RecordingCaller device = node(4).ask(Request.newBuilder().setWrite(write.setSession("s").setSeq(1)));
+    RecordingCaller device =
+        node(4).ask(Request.newBuilder().setWrite(write.setSession("s").setSeq(1)));
     arrivalAt(1);
     arrivalAt(1);
     node(1).close();
-    Reply missing = Replies.failure(ErrorCode.TASK_NOT_FOUND, "none").toBuilder().setPosition(9).build();
+    Reply missing =
+        Replies.failure(ErrorCode.TASK_NOT_FOUND, "none").toBuilder().setPosition(9).build();
     arrivalAt(2).caller.reply(missing);
     arrivalAt(2).caller.reply(missing);
 

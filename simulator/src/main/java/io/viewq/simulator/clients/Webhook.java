@@ -3,6 +3,8 @@ package io.viewq.simulator.clients;
 import com.google.protobuf.ByteString;
 import io.viewq.protocol.wire.Enqueue;
 import io.viewq.protocol.wire.EnqueuedTask;
+import io.viewq.protocol.wire.ErrorCode;
+import io.viewq.protocol.wire.GetTask;
 import io.viewq.protocol.wire.ListQueues;
 import io.viewq.protocol.wire.NewTask;
 import io.viewq.protocol.wire.QueueInfo;
@@ -11,8 +13,6 @@ import io.viewq.protocol.wire.Request;
 import io.viewq.protocol.wire.Write;
 import io.viewq.simulator.check.CheckFailure;
 import io.viewq.simulator.core.Dice;
-import io.viewq.protocol.wire.ErrorCode;
-import io.viewq.protocol.wire.GetTask;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -84,7 +84,7 @@ final class Webhook {
 
   /** It sends one copy, so a refusal must be final, though the missing pick follows at once. */
   private void sendPackBeforeItsPick() {
-    int number = -++packs;
+    int number = - ++packs;
     NewTask.Builder pack = task("pack", number).addAfter("order-" + number);
     Request.Builder request = requestFor(Enqueue.newBuilder().setQueue(Queues.PICK).addTasks(pack));
     Retrying.sendOneCopy(

@@ -50,14 +50,16 @@ class EveryVerbTest {
           run.shareLocks();
           run.changeOrders();
           run.takeSteps(STEPS);
-        }, MixedRun::splitOff);
+        },
+        MixedRun::splitOff);
   }
 
   private static VerbTally runSeeds(long usualSeeds, Consumer<MixedRun> steps) {
     return runSeeds(usualSeeds, steps, MixedRun::finishJobs);
   }
 
-  private static VerbTally runSeeds(long usualSeeds, Consumer<MixedRun> steps, Consumer<MixedRun> ending) {
+  private static VerbTally runSeeds(
+      long usualSeeds, Consumer<MixedRun> steps, Consumer<MixedRun> ending) {
     VerbTally tally = new VerbTally();
     long first = Long.getLong("viewq.firstSeed", 0);
     for (long seed = first; seed < first + Long.getLong("viewq.modelSeeds", usualSeeds); seed++) {

@@ -3,6 +3,7 @@ package io.viewq.state.tasks;
 import static io.viewq.state.tasks.BoardAudit.expect;
 
 import com.google.protobuf.MessageLite;
+import io.viewq.protocol.ZoneChoice;
 import io.viewq.protocol.ZonePrefix;
 import io.viewq.protocol.wire.EventPage;
 import io.viewq.protocol.wire.ListTasks;
@@ -11,7 +12,6 @@ import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.TaskInfo;
 import io.viewq.protocol.wire.TaskState;
 import io.viewq.protocol.wire.WorkerInfo;
-import io.viewq.protocol.ZoneChoice;
 import io.viewq.rows.CleanRowAudit;
 import io.viewq.state.zones.SplitCounters;
 import io.viewq.state.zones.SplitHistory;
@@ -140,7 +140,8 @@ final class MixedRun {
 
   /** Gives the zone to another group, and purges it while the jobs and timers go on. */
   void splitOff() {
-    ZoneSplit split = new ZoneSplit(1, new ZoneChoice(List.of(calm.zone), 0), /* isChild= */ false, 0);
+    ZoneSplit split =
+        new ZoneSplit(1, new ZoneChoice(List.of(calm.zone), 0), /* isChild= */ false, 0);
     SplitHistory splits =
         new SplitHistory(
             ZoneSet.ALL.with(split),
