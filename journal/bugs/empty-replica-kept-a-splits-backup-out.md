@@ -1,6 +1,6 @@
 # An empty replica kept a split's backup out, and the tasks were purged
 
-Topic: The cluster
+Topic: Backups, founding and recovery
 
 Found by a model that tested backups and recoveries on real processes. Two zones moved to another site after a backup, and one of them was split off again there. Both sites were lost and restored.
 The first child went on from the copy that its parent had set aside, with both zones' tasks. It gave the second zone up, and no node saved that zone's tasks. Only `--start-empty` was left.

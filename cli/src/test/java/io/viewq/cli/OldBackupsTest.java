@@ -7,6 +7,7 @@ import io.viewq.admin.local.Ports;
 import io.viewq.cli.SampleClient.Answer;
 import io.viewq.state.levels.Program;
 import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -49,6 +50,26 @@ class OldBackupsTest {
       assertThat(running.steps.releases()).containsOnly(Program.CURRENT.version());
       check(running);
     }
+  }
+
+  @Test
+  void onAHostThatSetsACollector() throws Exception {
+    Sample sample =
+        Sample.unpack(Sample.CLUSTER_SHELF.resolve("0.3.0.zip"), scratch.resolve("sample"));
+    ProcessBuilder restore =
+        new ProcessBuilder(
+            Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+            "--class-path=" + System.getProperty("java.class.path"),
+            Viewq.class.getName(),
+            "restore",
+            sample.backup().toString(),
+            sample.spareSite().resolve("n1").toString());
+    restore.environment().put("JAVA_TOOL_OPTIONS", "-XX:+UseG1GC");
+
+    Process process = restore.redirectErrorStream(true).start();
+
+    assertThat(process.inputReader().readAllAsString()).contains("n1 has its");
+    assertThat(process.waitFor()).isZero();
   }
 
   private static RunningSample restore(Path zip, Sample sample, Path site) throws Exception {

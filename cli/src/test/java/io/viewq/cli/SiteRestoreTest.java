@@ -69,21 +69,52 @@ class SiteRestoreTest extends InProcessClusterScenario {
     cluster.awaitEnd(Removal.class, 2);
   }
 
+  /** A zone, and how many of its two tasks outlast the loss. One is from after the backup. */
+  private record History(String name, String zone, int tasksLeft) {}
+
   @Test
-  void zonesThatMovedSinceTheBackupKeepOneOwner() throws Exception {
+  void everyZoneOfTheSiteComesFromTheFileThatHasItsTasks() throws Exception {
+    List<History> histories =
+        List.of(
+            new History("never moved", "wh01-a", 1),
+            new History("split off since", "wh01-b", 1),
+            new History("moved out since", "wh01-c", 2),
+            new History("split off before, and moved out since", "wh01-d", 2),
+            new History("split off since, from a group that has moved out", "wh01-e", 1),
+            new History("split off twice since", "wh01-f", 1),
+            new History("split off since, and left by another", "wh01-g", 1),
+            new History("moved in since, from a shared group", "office", 1),
+            new History("moved in since, from another site", "wh02-a", 1));
+    List.of("wh01-d", "wh01-e", "wh01-f", "wh01-g", "office").forEach(cluster::enqueue);
+    succeed(cluster.viewq("zone move wh01-d wh01-e"));
     succeed(cluster.viewq("backup " + backup));
-    succeed(cluster.viewq("zone move wh01-b"));
-    succeed(cluster.viewq("zone move wh01-c --site=wh02"));
-    List.of("wh01-b", "wh01-c").forEach(cluster::enqueue);
+    for (String move :
+        List.of(
+            "wh01-b",
+            "wh01-c --site=wh02",
+            "wh01-e",
+            "wh01-d --site=wh02",
+            "wh01-f wh01-g",
+            "wh01-f",
+            "office wh02-a --site=wh01")) {
+      succeed(cluster.viewq("zone move " + move));
+    }
+    histories.forEach(it -> cluster.enqueue(it.zone()));
     cluster.crash(2);
 
     restoreSite();
 
-    assertThat(cluster.readyIn("wh01-a", 4)).isOne();
-    assertThat(cluster.readyIn("wh01-b", 4)).as("from its parent's backup").isOne();
-    assertThat(cluster.readyIn("wh01-c", 4)).as("at the site that it moved to").isEqualTo(2);
-    assertThat(cluster.get(4, "/v1/zones/wh01-b/queues/pick").get("quarantined").asBoolean())
-        .isTrue();
+    for (History history : histories) {
+      assertThat(cluster.readyIn(history.zone(), 4))
+          .as(history.name())
+          .isEqualTo(history.tasksLeft());
+      JsonNode queue = cluster.get(4, "/v1/zones/%s/queues/pick".formatted(history.zone()));
+      assertThat(queue.path("quarantined").asBoolean(false))
+          .as(history.name())
+          .isEqualTo(history.tasksLeft() < 2);
+    }
+    assertThat(cluster.get(1, "/v1/queues").get("queues").findValuesAsString("zone"))
+        .containsExactlyInAnyOrderElementsOf(histories.stream().map(History::zone).toList());
   }
 
   @Test
@@ -111,7 +142,9 @@ class SiteRestoreTest extends InProcessClusterScenario {
     succeed(replace());
     cluster.install(4, cluster.files());
 
-    assertThat(succeed(restoreAt(4)).err()).contains("no file of groups 5");
+    Outcome restored = restoreAt(4);
+    assertThat(restored.exitCode()).isEqualTo(ExitCode.UNAVAILABLE.number());
+    assertThat(restored.err()).contains("lacks the tasks of groups 5");
     cluster.start(4);
 
     await(() -> cluster.viewq("recover --yes").err().contains("--start-empty"));

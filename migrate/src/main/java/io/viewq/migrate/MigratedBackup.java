@@ -38,6 +38,10 @@ public record MigratedBackup(BackupSource original, long keepFinishedMillis, Pat
           "-Xlog:disable",
           "-Dviewq.log=error");
 
+  /** They may name another collector, or an agent that would write among the chunks. */
+  private static final List<String> HOST_OPTION_VARIABLES =
+      List.of("JAVA_TOOL_OPTIONS", "JDK_JAVA_OPTIONS", "_JAVA_OPTIONS");
+
   @Override
   public Instant dateOf(int group) {
     return original.dateOf(group);
@@ -49,8 +53,8 @@ public record MigratedBackup(BackupSource original, long keepFinishedMillis, Pat
   }
 
   @Override
-  public boolean has(int group) {
-    return original.has(group);
+  public List<BackupPoint> groups() {
+    return original.groups();
   }
 
   @Override
@@ -106,8 +110,11 @@ public record MigratedBackup(BackupSource original, long keepFinishedMillis, Pat
                 point.digest())
             .map(String::valueOf)
             .toList();
-    return new ProcessBuilder(
-        FrozenRelease.find().command(CHILD_OPTIONS, ownCode(), CHILD, arguments));
+    ProcessBuilder child =
+        new ProcessBuilder(
+            FrozenRelease.find().command(CHILD_OPTIONS, ownCode(), CHILD, arguments));
+    child.environment().keySet().removeAll(HOST_OPTION_VARIABLES);
+    return child;
   }
 
   /** In both directions, each chunk follows its length, and an empty one ends them. */

@@ -69,6 +69,20 @@ public final class BackupRestore {
     store.write(seed, rows -> RevocationTable.write(all, RevocationTable.NO_ERA, rows));
   }
 
+  /**
+   * Turns an ancestor's store, which has been {@linkplain #reviveInOwnCluster revived}, into that
+   * of a group which was split off after the backup. The group purges the other zones as it runs.
+   *
+   * @param ofAncestor the zones with which the ancestor was founded
+   * @param founded those with which the group was
+   */
+  public static void splitOff(
+      Store store, Checkpoint seed, ZoneSet ofAncestor, ZoneSet founded, long keepFinishedMillis) {
+    OwnedZones zones = zonesIn(store, ofAncestor);
+    zones.descendTo(founded, boardOf(store, keepFinishedMillis).eventsEnd());
+    store.write(seed, zones::writeBack);
+  }
+
   private static OwnedZones zonesIn(Store store, ZoneSet founded) {
     OwnedZones zones = new OwnedZones();
     zones.begin(founded, store, (_, _) -> {});
@@ -79,19 +93,22 @@ public final class BackupRestore {
     store.write(seed, SessionTable::dropAll);
     // So that no earlier release, which would quarantine nothing, ever serves these rows.
     store.write(seed, GroupLevel.rowOf(EraRules.LEVEL));
-    // It adds nothing to the hash indexes, so its salt is never stored, and it drops no event.
-    TaskBoard board =
-        new TaskBoard(
-            store,
-            keepFinishedMillis,
-            DispatchConfig.KEEP_EVENTS_MILLIS,
-            EntryLimits.DEFAULT,
-            CACHE_BYTES,
-            DispatchConfig.OVERRUN_BYTES,
-            0,
-            (_, _) -> {});
+    TaskBoard board = boardOf(store, keepFinishedMillis);
     board.wallClock().forget();
     store.write(seed, board::writeBack);
     return board;
+  }
+
+  /** It adds nothing to the hash indexes, so its salt is never stored, and it drops no event. */
+  private static TaskBoard boardOf(Store store, long keepFinishedMillis) {
+    return new TaskBoard(
+        store,
+        keepFinishedMillis,
+        DispatchConfig.KEEP_EVENTS_MILLIS,
+        EntryLimits.DEFAULT,
+        CACHE_BYTES,
+        DispatchConfig.OVERRUN_BYTES,
+        0,
+        (_, _) -> {});
   }
 }

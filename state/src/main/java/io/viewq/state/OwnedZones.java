@@ -273,13 +273,7 @@ public final class OwnedZones {
     Invariant.check(
         made.equals(all.stream().limit(made.size()).toList()),
         "a group's splits are not those of its backup");
-    // No session outlasts a restore, so none needs the parent's number.
-    SplitCounters.Point now =
-        new SplitCounters.Point(/* group= */ 0, /* lastSession= */ 0, eventsEnd);
-    for (ZoneSplit split : all.subList(made.size(), all.size())) {
-      lineage = split.isChild() ? lineage.ofChild(now) : lineage.withChild(now);
-      isPurgeDue = true;
-    }
+    countSplits(all.subList(made.size(), all.size()), eventsEnd);
     Map<String, ZoneHandover> cessions = new HashMap<>(founded.cessions());
     cessions.replaceAll(
         (name, it) ->
@@ -293,6 +287,31 @@ public final class OwnedZones {
             cessions,
             founded.splits());
     isWritten = !share.involvesSites();
+  }
+
+  /** Takes an ancestor's share from a backup through the later splits that led to that group. */
+  void descendTo(ZoneSet founded, long eventsEnd) {
+    List<ZoneSplit> all = founded.splits();
+    int made = share.splits().size();
+    if (made >= all.size() || !share.splits().equals(all.subList(0, made))) {
+      throw new IllegalStateException(
+          "a group of the backup has other splits than the cluster's map, as after a recovery of the directory");
+    }
+    List<ZoneSplit> later = all.subList(made, all.size());
+    countSplits(later, eventsEnd);
+    later.forEach(split -> share = share.with(split));
+    confirmedEra = 0;
+    isWritten = false;
+  }
+
+  private void countSplits(List<ZoneSplit> splits, long eventsEnd) {
+    // No session outlasts a restore, so none needs the parent's number.
+    SplitCounters.Point now =
+        new SplitCounters.Point(/* group= */ 0, /* lastSession= */ 0, eventsEnd);
+    for (ZoneSplit split : splits) {
+      lineage = split.isChild() ? lineage.ofChild(now) : lineage.withChild(now);
+      isPurgeDue = true;
+    }
   }
 
   void writeBack(Changes changes) {

@@ -104,14 +104,17 @@ public record Backup(Path directory, Sums sums, Manifest manifest, Duration keep
    * @param code for a backup that has gaps in it
    */
   public void requireWhole(String site, List<String> waivedSites, ExitCode code) {
-    if (!manifest.site().isEmpty() && !manifest.site().equals(site)) {
+    List<Gap> gaps = manifest.gapsIn(site);
+    // A site's backup by 0.5.0 also has any guest that served there.
+    boolean hasAllOfSite = !site.isEmpty() && manifest.knows(site) && gaps.isEmpty();
+    if (!manifest.site().isEmpty() && !manifest.site().equals(site) && !hasAllOfSite) {
       throw CommandException.usage(
           "the backup in %s is only of the site %s. To restore that, give '--site %2$s'"
               .formatted(directory, manifest.site()));
-    } else if (!site.isEmpty() && !manifest.knows(site)) {
+    } else if (!site.isEmpty()
+        && (!manifest.knows(site) || manifest.removedSites().contains(site))) {
       throw CommandException.usage("the backup in %s has no site %s".formatted(directory, site));
     }
-    List<Gap> gaps = manifest.gapsIn(site);
     if (!gaps.stream().map(Gap::word).allMatch(waivedSites::contains)) {
       throw new CommandException(
           code,
@@ -171,7 +174,7 @@ public record Backup(Path directory, Sums sums, Manifest manifest, Duration keep
 
   @Override
   public Instant dateOf(int group) {
-    return manifest.olderGroups().getOrDefault(frozen(group).group(), manifest.takenAt());
+    return manifest.olderGroups().getOrDefault(group, manifest.takenAt());
   }
 
   @Override
@@ -180,8 +183,8 @@ public record Backup(Path directory, Sums sums, Manifest manifest, Duration keep
   }
 
   @Override
-  public boolean has(int group) {
-    return manifest.group(group).isPresent();
+  public List<BackupPoint> groups() {
+    return manifest.groups();
   }
 
   @Override
@@ -194,7 +197,15 @@ public record Backup(Path directory, Sums sums, Manifest manifest, Duration keep
     GroupFile.read(checked(group), chunks);
   }
 
+  /** Speaks of the only site that it is of, or else of the whole cluster. */
   public Summary summary() throws IOException {
+    return summaryOf("");
+  }
+
+  /** Leaves out other sites' dates, unless the name is empty. */
+  public Summary summaryOf(String site) throws IOException {
+    Map<String, Instant> olderSites = new TreeMap<>(manifest.olderSites());
+    olderSites.keySet().removeIf(name -> !site.isEmpty() && !name.equals(site));
     return new Summary(
         manifest.clusterId(),
         manifest.takenAt(),
@@ -202,8 +213,8 @@ public record Backup(Path directory, Sums sums, Manifest manifest, Duration keep
         sums.bytes(),
         initOptions(),
         manifest.site(),
-        manifest.gapsIn(manifest.site()),
-        manifest.olderSites());
+        manifest.gapsIn(site.isEmpty() || manifest.site().isEmpty() ? manifest.site() : site),
+        olderSites);
   }
 
   public String initOptions() {

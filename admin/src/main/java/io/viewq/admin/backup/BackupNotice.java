@@ -29,19 +29,19 @@ record BackupNotice(Sources sources, Credentials credentials) {
   private record Age(String site, long ageMs) {}
 
   /**
-   * Asks the nodes of each whole site's groups once. One that misses it only has an older time than
-   * the others, and one of an earlier release has no such metric.
+   * Asks the nodes and keepers of each whole site's groups once. One that misses it only has an
+   * older time than the others, and one of an earlier release has no such metric.
    *
    * @param siteOfGroup gives an empty name for a shared group
    */
   void send(Manifest backup, Map<Integer, String> siteOfGroup) {
-    Set<String> lacking = backup.missing().stream().map(Gap::site).collect(toSet());
+    Set<String> lacking = backup.gapsIn("").stream().map(Gap::site).collect(toSet());
     Map<Address, Set<String>> sitesByNode = new LinkedHashMap<>();
     siteOfGroup.forEach(
         (group, site) -> {
-          if (!lacking.contains(site)) {
+          if (!lacking.contains(site) && (backup.site().isEmpty() || backup.site().equals(site))) {
             sources
-                .of(group)
+                .withKeepersOf(group)
                 .forEach(
                     node ->
                         sitesByNode

@@ -1,8 +1,6 @@
 package io.viewq.admin.backup;
 
-import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.joining;
-import static java.util.stream.Collectors.toList;
 
 import io.viewq.admin.ClusterException;
 import io.viewq.admin.CommandException;
@@ -13,7 +11,6 @@ import io.viewq.admin.connect.DirectoryClient;
 import io.viewq.admin.text.SignalNotice;
 import io.viewq.admin.text.Terminal;
 import io.viewq.api.backend.StandbyHealth;
-import io.viewq.cluster.backup.BackupPoint;
 import io.viewq.protocol.Placements;
 import io.viewq.protocol.wire.ClusterMap;
 import io.viewq.protocol.wire.Site;
@@ -24,10 +21,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.TreeMap;
-import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * Writes a backup of the groups that it can reach, and names the others in its manifest. Any map
@@ -72,27 +66,20 @@ public record BackupWriter(
     }
     ClusterMap unsplit = sources.map().toBuilder().clearSplitGroups().build();
     Settings settings = settingsAt(sources);
-    StandbySources copies = new StandbySources(standbys);
+    StandbySources copies = new StandbySources(standbys, began);
     Download download = new Download(sources, copies, credentials);
     try (Draft draft = new Draft(target);
         var _ = new SignalNotice(err, "no backup was written; delete " + draft.directory())) {
-      // A group that changes sites meanwhile must not be missed by both of them unnoticed.
-      Map<Integer, String> siteOfGroup = new ConcurrentHashMap<>();
-      Contents contents =
-          Contents.copy(
-              List.copyOf(Placements.all(unsplit).keySet()),
-              group ->
-                  isWanted(siteOfGroup.computeIfAbsent(group, sources::siteOf))
-                      ? copy(group, download, draft)
-                      : Optional.empty(),
-              download,
-              download::begunGroups);
+      ClusterCopy cluster =
+          new ClusterCopy(site, sources, copies, download, draft.directory(), err);
+      GroupWalk walk = new GroupWalk(cluster);
+      Contents contents = walk.copyFrom(List.copyOf(Placements.all(unsplit).keySet()));
       if (contents.groups().isEmpty()) {
         throw new CommandException(
             ExitCode.UNAVAILABLE,
             "no group could be copied, so no backup was written; see 'viewq status'");
       }
-      List<Gap> gaps = gapsIn(contents, siteOfGroup);
+      List<Gap> gaps = new ArrayList<>(cluster.gapsIn(contents));
       List<String> sitesWithoutGroups = new ArrayList<>();
       for (String other : site.isEmpty() ? download.sitesMissingFrom(unsplit) : List.<String>of()) {
         try {
@@ -107,9 +94,6 @@ public record BackupWriter(
           gaps.add(new Gap(other, List.of()));
         }
       }
-      Map<String, Instant> dates =
-          copies.datesOfSites(began, contents, sources.map(), sources::siteOf);
-      dates.keySet().removeIf(name -> !isWanted(name));
       Manifest manifest =
           Manifest.of(
               unsplit,
@@ -119,38 +103,13 @@ public record BackupWriter(
               settings.keepEventsMillis(),
               site,
               gaps,
-              dates,
-              copies.datesOfGroups(began),
+              cluster.datesOfSites(walk.sources()),
+              copies.dates(),
               settings.tokenKey());
       draft.publish(manifest);
-      new BackupNotice(sources, credentials).send(manifest, siteOfGroup);
+      new BackupNotice(sources, credentials).send(manifest, cluster.siteOfGroup());
       return Optional.empty();
     }
-  }
-
-  private boolean isWanted(String siteOfGroup) {
-    return site.isEmpty() || site.equals(siteOfGroup);
-  }
-
-  private Optional<BackupPoint> copy(int group, Download download, Draft draft)
-      throws IOException, InterruptedException {
-    try {
-      return Optional.of(download.copy(group, draft.directory()));
-    } catch (Download.Unreached e) {
-      if (!"".equals(e.getMessage())) {
-        Terminal.complain(
-            err, "no replica could give group %d. %s".formatted(group, e.getMessage()));
-      }
-      return Optional.empty();
-    }
-  }
-
-  private static List<Gap> gapsIn(Contents contents, Map<Integer, String> siteOfGroup) {
-    List<Gap> gaps = new ArrayList<>();
-    contents.absent().stream()
-        .collect(groupingBy(group -> siteOfGroup.getOrDefault(group, ""), TreeMap::new, toList()))
-        .forEach((name, groups) -> gaps.add(new Gap(name, groups)));
-    return gaps;
   }
 
   private Site siteIn(ClusterMap map) {

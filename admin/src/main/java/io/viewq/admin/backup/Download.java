@@ -2,22 +2,18 @@ package io.viewq.admin.backup;
 
 import io.viewq.admin.ClusterException;
 import io.viewq.admin.CommandException;
-import io.viewq.admin.ExitCode;
 import io.viewq.admin.backup.SourceConnection.NodeFailure;
 import io.viewq.admin.connect.Credentials;
 import io.viewq.admin.connect.DirectoryClient;
 import io.viewq.admin.text.Json;
 import io.viewq.cluster.backup.BackupPoint;
 import io.viewq.cluster.config.Address;
-import io.viewq.cluster.config.PastGroups;
-import io.viewq.cluster.config.PastSplit;
 import io.viewq.cluster.topology.MapChange;
 import io.viewq.cluster.topology.Member;
 import io.viewq.cluster.topology.Proposal;
 import io.viewq.cluster.topology.Topology;
 import io.viewq.protocol.wire.ClusterMap;
 import io.viewq.protocol.wire.NodeAddress;
-import io.viewq.protocol.wire.SplitGroup;
 import io.viewq.storage.store.SnapshotCheck;
 import java.io.IOException;
 import java.net.http.HttpResponse;
@@ -32,12 +28,12 @@ import java.util.Set;
 import java.util.StringJoiner;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
+import java.util.function.Predicate;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
 
 /** Copies each group from one of its replicas, and starts again at the next if that one fails. */
-final class Download implements Contents.Children {
+final class Download {
   /** How long a node may send nothing. A chunk may take longer, since the link may be slow. */
   private static final Duration SILENCE = Duration.ofSeconds(15);
 
@@ -66,7 +62,7 @@ final class Download implements Contents.Children {
   }
 
   Download(Sources sources, Credentials credentials, Duration silence) {
-    this(sources, new StandbySources(List.of()), credentials, silence);
+    this(sources, new StandbySources(List.of(), Instant.now()), credentials, silence);
   }
 
   private Download(
@@ -80,10 +76,13 @@ final class Download implements Contents.Children {
   /**
    * A standby that is current spares the site's uplink, and one that is behind is the last resort.
    * It leaves no file of a group that it cannot copy.
+   *
+   * @param sites those whose standbys keep the group
    */
-  BackupPoint copy(int group, Path directory) throws IOException, InterruptedException, Unreached {
+  BackupPoint copy(int group, Predicate<String> sites, Path directory)
+      throws IOException, InterruptedException, Unreached {
     Optional<BackupPoint> current =
-        copyFromStandby(group, directory, /* mustBeCurrent= */ true, _ -> {});
+        copyFromStandby(group, sites, directory, /* mustBeCurrent= */ true, _ -> {});
     if (current.isPresent()) {
       return current.get();
     }
@@ -91,17 +90,20 @@ final class Download implements Contents.Children {
       return copyFromReplica(group, directory);
     } catch (Unreached e) {
       StringJoiner problems = new StringJoiner(" ").add(String.valueOf(e.getMessage()));
-      return copyFromStandby(group, directory, /* mustBeCurrent= */ false, problems::add)
+      return copyFromStandby(group, sites, directory, /* mustBeCurrent= */ false, problems::add)
           .orElseThrow(() -> new Unreached(problems.toString().strip()));
     }
   }
 
   private Optional<BackupPoint> copyFromStandby(
-      int group, Path directory, boolean mustBeCurrent, Consumer<String> problems)
+      int group,
+      Predicate<String> sites,
+      Path directory,
+      boolean mustBeCurrent,
+      Consumer<String> problems)
       throws IOException, InterruptedException {
     String ask = "{\"sites\": true, \"copy\": true, \"stale\": %b}".formatted(!mustBeCurrent);
-    for (NodeAddress node :
-        standbys.keepersOf(sources.siteOf(group), sources.map(), mustBeCurrent)) {
+    for (NodeAddress node : standbys.keepersOf(sites, sources.map(), mustBeCurrent)) {
       try {
         return Optional.of(copy(group, Sources.addressOf(node), ask, directory));
       } catch (NodeFailure e) {
@@ -149,64 +151,6 @@ final class Download implements Contents.Children {
       }
       Thread.sleep(PAUSE);
       sources.renewMap();
-    }
-  }
-
-  /** Returns the splits of a group whose children the map shows to have served. */
-  @Override
-  public List<PastSplit> finished(int parent) {
-    return childrenOf(parent).filter(SplitGroup::getFounded).map(Download::splitOf).toList();
-  }
-
-  private Stream<SplitGroup> childrenOf(int parent) {
-    return sources.map().getSplitGroupsList().stream().filter(it -> it.getParent() == parent);
-  }
-
-  private static PastSplit splitOf(SplitGroup it) {
-    return new PastSplit(
-        it.getParent(), it.getGroup(), it.getZonesList(), it.getSalt(), it.getSite());
-  }
-
-  /** Returns a group's first splits. A replica can have made one before some maps show it. */
-  @Override
-  public List<PastSplit> first(int count, int parent) throws InterruptedException {
-    Instant deadline = Instant.now().plus(PATIENCE);
-    while (true) {
-      List<PastSplit> known = childrenOf(parent).limit(count).map(Download::splitOf).toList();
-      if (known.size() == count) {
-        return known;
-      }
-      if (Instant.now().isAfter(deadline)) {
-        throw new CommandException(
-            ExitCode.UNAVAILABLE,
-            "the cluster's map does not yet show a split of group %d, so no backup was written; see 'viewq cluster show'"
-                .formatted(parent));
-      }
-      Thread.sleep(PAUSE);
-      sources.renewMap();
-    }
-  }
-
-  /** The clients' map leaves out a split until it has been decided, so this reads the whole one. */
-  PastGroups begunGroups() throws IOException, InterruptedException {
-    try (DirectoryClient directory = directory()) {
-      Topology map = directory.map(sources.map().getVersion()).map();
-      List<PastSplit> splits =
-          map.splits().stream()
-              .map(
-                  it ->
-                      new PastSplit(
-                          it.parent(),
-                          it.child(),
-                          it.zones(),
-                          it.salt(),
-                          map.namedSiteOf(it.isCalledOff() ? it.parent() : it.child())))
-              .toList();
-      return new PastGroups(List.of(), splits, map.skippedGroups(), List.of());
-    } catch (ClusterException _) {
-      throw new CommandException(
-          ExitCode.UNAVAILABLE,
-          "no node gave the cluster's map, so no backup was written; see 'viewq status'");
     }
   }
 
@@ -259,7 +203,7 @@ final class Download implements Contents.Children {
     return map;
   }
 
-  private DirectoryClient directory() {
+  DirectoryClient directory() {
     return new DirectoryClient(sources.addresses(), credentials, PATIENCE);
   }
 

@@ -28,6 +28,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import tools.jackson.core.JacksonException;
@@ -44,7 +48,7 @@ import tools.jackson.databind.JsonNode;
  *     removed has no nodes
  * @param nodesWithoutSite how many a cluster with sites had
  * @param splits those that the groups had made when they were frozen, and those that the restore is
- *     to finish. See {@link Contents}
+ *     to finish. See {@link GroupWalk}
  * @param sitesWithoutGroups those to which groups had given zones, and which were still being
  *     added. 0.3.0 did not list them
  * @param site the only one that was asked for, or empty
@@ -172,15 +176,9 @@ public record Manifest(
     Files.writeString(directory.resolve(FILE), json + "\n");
   }
 
-  /** For the child of an unfinished split, it returns the parent. */
+  /** Returns the point of the group's own file. */
   Optional<BackupPoint> group(int number) {
-    if (missing.stream().anyMatch(gap -> gap.groups().contains(number))) {
-      return Optional.empty();
-    }
-    return groups.stream()
-        .filter(it -> it.group() == number)
-        .findFirst()
-        .or(() -> splitOf(number).flatMap(split -> group(split.parent())));
+    return groups.stream().filter(it -> it.group() == number).findFirst();
   }
 
   /**
@@ -190,9 +188,40 @@ public record Manifest(
     return olderSites.getOrDefault(name.isEmpty() ? FirstSites.NO_SITE : name, takenAt);
   }
 
-  /** Returns what it lacks of one site, or of the whole cluster if the name is empty. */
+  /**
+   * Returns what it lacks of one site, or of the whole cluster if the name is empty. A group counts
+   * for its own site, though 0.5.0 listed it under the one where it served. It also counts for the
+   * only site of a backup that has asked for it.
+   */
   public List<Gap> gapsIn(String wanted) {
-    return missing.stream().filter(gap -> wanted.isEmpty() || gap.site().equals(wanted)).toList();
+    SortedMap<String, SortedSet<Integer>> bySite = new TreeMap<>();
+    for (Gap gap : missing) {
+      if (gap.groups().isEmpty()) {
+        bySite.putIfAbsent(gap.site(), new TreeSet<>());
+      }
+      boolean wasAskedFor = !site.isEmpty() && site.equals(wanted) && site.equals(gap.site());
+      for (int group : gap.groups()) {
+        bySite.computeIfAbsent(wasAskedFor ? site : siteOf(group), _ -> new TreeSet<>()).add(group);
+      }
+    }
+    return bySite.entrySet().stream()
+        .filter(it -> wanted.isEmpty() || it.getKey().equals(wanted))
+        .map(it -> new Gap(it.getKey(), List.copyOf(it.getValue())))
+        .toList();
+  }
+
+  /** Returns an empty name for a group that lives as the shared ones do. */
+  private String siteOf(int group) {
+    return splitOf(group)
+        .map(PastSplit::site)
+        .or(
+            () ->
+                sites.stream()
+                    .filter(it -> it.groups().contains(group))
+                    .map(SiteSummary::site)
+                    .findFirst())
+        .filter(name -> !removedSites().contains(name))
+        .orElse("");
   }
 
   /** Whether the cluster had that site, as far as the backup knows. */
@@ -316,7 +345,7 @@ public record Manifest(
     return sites.isEmpty() ? 0 : sites.getFirst().groups().size();
   }
 
-  private List<String> removedSites() {
+  List<String> removedSites() {
     return sites.stream().filter(it -> it.nodes().isEmpty()).map(SiteSummary::site).toList();
   }
 

@@ -4,7 +4,6 @@ import io.viewq.admin.CommandException;
 import io.viewq.admin.ExitCode;
 import io.viewq.cluster.config.Address;
 import io.viewq.protocol.Placements;
-import io.viewq.protocol.ZoneTable;
 import io.viewq.protocol.wire.ClusterMap;
 import io.viewq.protocol.wire.GroupPlacement;
 import io.viewq.protocol.wire.NodeAddress;
@@ -12,7 +11,6 @@ import io.viewq.protocol.wire.Site;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 
@@ -48,7 +46,10 @@ final class Sources {
   /** Followers come first, in turn. The sequencer is busier, and a silent node costs a timeout. */
   List<NodeAddress> of(int group) {
     ClusterMap map = newest;
-    GroupPlacement placement = Placements.of(map, group);
+    GroupPlacement placement = Placements.all(map).get(group);
+    if (placement == null) {
+      return List.of(); // A later map will have it.
+    }
     List<Integer> replicas = new ArrayList<>(placement.getReplicasList());
     int sequencer = placement.getSequencer() == 0 ? replicas.getFirst() : placement.getSequencer();
     Set<Integer> failed = Set.copyOf(failedNodes);
@@ -57,6 +58,20 @@ final class Sources {
             .thenComparing(it -> it == sequencer));
     return replicas.stream()
         .flatMap(number -> map.getNodesList().stream().filter(node -> node.getNumber() == number))
+        .toList();
+  }
+
+  /** Returns the nodes that serve the group, and those that would after a switch or promotion. */
+  List<NodeAddress> withKeepersOf(int group) {
+    ClusterMap map = newest;
+    GroupPlacement placement =
+        Placements.all(map).getOrDefault(group, GroupPlacement.getDefaultInstance());
+    return map.getNodesList().stream()
+        .filter(
+            node ->
+                placement.getReplicasList().contains(node.getNumber())
+                    || placement.getStandbyNodesList().stream()
+                        .anyMatch(keeper -> keeper.getNumber() == node.getNumber()))
         .toList();
   }
 
@@ -72,25 +87,6 @@ final class Sources {
   /** Whether to wait for those would only repeat an earlier wait, as at a site that is away. */
   boolean areAbsent(List<NodeAddress> nodes) {
     return nodes.stream().allMatch(node -> absentNodes.contains(node.getNumber()));
-  }
-
-  /**
-   * Returns the site whose backup has the group, which is empty for a shared one. A group that is
-   * changing sites counts where most of its replicas are, since it is lost with those.
-   */
-  String siteOf(int group) {
-    ClusterMap map = newest;
-    String meant = ZoneTable.of(map).siteOf(group).orElse("");
-    return meant.isEmpty()
-        ? ""
-        : siteWithMostOf(Placements.of(map, group).getReplicasList()).orElse(meant);
-  }
-
-  private Optional<String> siteWithMostOf(List<Integer> nodes) {
-    return newest.getSitesList().stream()
-        .filter(it -> 2 * nodes.stream().filter(it.getNodesList()::contains).count() > nodes.size())
-        .map(Site::getName)
-        .findAny();
   }
 
   /** Returns all nodes' addresses. That of the map's author comes first, since it has answered. */
@@ -116,11 +112,14 @@ final class Sources {
     renewMapAt(newest.getNodesList());
   }
 
-  /** A site's own nodes are the first to know which groups they have. */
+  /** The nodes that serve a site are the first to know which groups it has. */
   void renewMapAt(Site site) throws InterruptedException {
     List<NodeAddress> own =
         newest.getNodesList().stream()
-            .filter(node -> site.getNodesList().contains(node.getNumber()))
+            .filter(
+                node ->
+                    site.getGroupsList().stream()
+                        .anyMatch(it -> it.getReplicasList().contains(node.getNumber())))
             .toList();
     if (!own.isEmpty()) {
       renewMapAt(own);

@@ -17,6 +17,7 @@ import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -64,7 +65,7 @@ class DownloadTest {
 
     Download download =
         new Download(new Sources(mapOf(1, fault), _ -> moved), Credentials.NONE, SILENCE);
-    assertThat(download.copy(0, directory)).isEqualTo(FROZEN);
+    assertThat(download.copy(0, _ -> false, directory)).isEqualTo(FROZEN);
 
     List<byte[]> chunks = new ArrayList<>();
     GroupFile.read(directory.resolve(GroupFile.nameOf(0)), chunks::add);
@@ -77,7 +78,7 @@ class DownloadTest {
     ClusterMap map = mapOf(1, Fault.TRICKLES);
 
     Download download = new Download(new Sources(map, _ -> map), Credentials.NONE, SILENCE);
-    assertThat(download.copy(0, directory)).isEqualTo(FROZEN);
+    assertThat(download.copy(0, _ -> false, directory)).isEqualTo(FROZEN);
   }
 
   @Test
@@ -91,8 +92,11 @@ class DownloadTest {
     ClusterMap map = startAs(1, balancer);
 
     Download download =
-        new Download(new Sources(map, _ -> map), new StandbySources(List.of()), Credentials.NONE);
-    assertThat(download.copy(0, directory)).isEqualTo(FROZEN);
+        new Download(
+            new Sources(map, _ -> map),
+            new StandbySources(List.of(), Instant.EPOCH),
+            Credentials.NONE);
+    assertThat(download.copy(0, _ -> false, directory)).isEqualTo(FROZEN);
   }
 
   /** Answers as a node that knows only its own cursors, and closes the connection. */

@@ -102,7 +102,7 @@ public final class BackupCommand implements Callable<Integer> {
     Backup backup = Backup.open(target).check(waived.names());
     backup.requireWhole(
         site.orElse(backup.manifest().site()), waived.names(), ExitCode.UNAVAILABLE);
-    Backup.Summary intact = backup.summary();
+    Backup.Summary intact = backup.summaryOf(site.orElse(""));
     output.print(
         intact,
         out -> {

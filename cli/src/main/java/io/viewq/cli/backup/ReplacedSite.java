@@ -4,6 +4,7 @@ import static io.viewq.admin.CommandException.usage;
 
 import io.viewq.cluster.config.NodeConfig;
 import io.viewq.cluster.topology.Topology;
+import io.viewq.node.backup.BackupSource;
 import io.viewq.node.backup.Restorer;
 import io.viewq.node.directory.MapSeed;
 import java.nio.file.Path;
@@ -33,11 +34,9 @@ record ReplacedSite(String name, NodeConfig node, Path home, Optional<Topology> 
     return map;
   }
 
-  /** Returns the node's groups that wait for a backup, and that the restorer does not fill. */
-  List<Integer> leftEmptyBy(Restorer restorer) {
-    return Restorer.groupsWithoutCopy(requireMap(), node.self()).stream()
-        .filter(group -> !restorer.groups().contains(group))
-        .toList();
+  /** Returns the node's groups that wait for a backup, and whose tasks are not in that one. */
+  List<Integer> groupsLackingIn(BackupSource backup) {
+    return Restorer.groupsLackingIn(backup.groups(), requireMap(), node.self());
   }
 
   static RuntimeException notReplaced(Path directory, String name) {

@@ -63,7 +63,8 @@ public final class RestoreCommand implements Callable<Integer> {
   private static final String NEXT_STEPS =
       """
       Start the nodes once all are restored, and keep the old cluster stopped. No task is given out,
-      and no holder goes on, until you have checked the tasks against the site and run 'viewq resume'.\
+      and no holder goes on, until you have checked the tasks against the site and run 'viewq resume'.
+      A backup has no standbys: add any again with 'viewq standby add'.\
       """;
 
   @Option(
@@ -161,14 +162,14 @@ public final class RestoreCommand implements Callable<Integer> {
     }
     Backup checked =
         isIntoOwnCluster ? checkForSite(backup, restorers) : checkForNewCluster(backup, targets);
-    Backup.Summary summary = checked.summary();
+    Backup.Summary summary = checked.summaryOf(site);
     output.progress().printf("Restoring %s.%n", summary.inWords());
     List<Filled> nodes = new ArrayList<>();
     for (Target target : targets) {
       Restorer restorer = requireNonNull(restorers.get(target));
       if (targets.size() == 1) {
         restorer.write(target.data()); // It is whole or not, and its directory may be read-only.
-      } else if (!progress.hasFilled(target.name(), target.data())) {
+      } else if (!progress.hasFilled(target.name(), target.data()) && !isInGap(restorer)) {
         progress.begin(target.name());
         restorer.write(target.data());
       }
@@ -178,12 +179,21 @@ public final class RestoreCommand implements Callable<Integer> {
     output.print(
         new Restored(summary, nodes),
         out -> out.println(isIntoOwnCluster ? nextStepsOfSite() : NEXT_STEPS));
+    if (isIntoOwnCluster) {
+      requireAllOfSite(backup, targets);
+    }
+  }
+
+  /** Such a node gets no data directory, so that it can yet be filled from another backup. */
+  private boolean isInGap(Restorer restorer) {
+    return restorer.groups().isEmpty() && !waived.names().isEmpty();
   }
 
   private String nextStepsOfSite() {
     return """
     Once all the site's new nodes are restored, start them and run 'viewq recover'. No task is given
-    out until you have checked the tasks against the floor and run 'viewq resume %s'.\
+    out until you have checked the tasks against the floor and, with the old nodes stopped, run
+    'viewq resume --site %s --old-nodes-stopped'.\
     """
         .formatted(site);
   }
@@ -199,20 +209,25 @@ public final class RestoreCommand implements Callable<Integer> {
   /** It reads only the files that are needed, which may be a small part of a full backup. */
   private Backup checkForSite(Backup backup, Map<Target, Restorer> restorers)
       throws IOException, InterruptedException {
-    SortedSet<Integer> filled = new TreeSet<>();
-    SortedSet<Integer> empty = new TreeSet<>();
-    restorers.forEach(
-        (target, restorer) -> {
-          filled.addAll(restorer.groups());
-          empty.addAll(replacedSite(target).leftEmptyBy(restorer));
-        });
-    backup.checkFilesOf(List.copyOf(filled));
-    if (!empty.isEmpty()) {
-      output.warn(
-          "the backup has no file of groups %s. 'viewq recover' makes one that was split off since from its parent's. Any other needs another backup on one of its nodes, or --start-empty"
-              .formatted(Terminal.ranges(List.copyOf(empty))));
-    }
+    backup.checkFilesOf(
+        restorers.values().stream().flatMap(it -> it.files().stream()).distinct().toList());
     return backup;
+  }
+
+  /** The other groups are restored all the same, since there may be no better backup. */
+  private void requireAllOfSite(Backup backup, List<Target> targets) {
+    SortedSet<Integer> lacking = new TreeSet<>();
+    targets.forEach(target -> lacking.addAll(replacedSite(target).groupsLackingIn(backup)));
+    if (lacking.isEmpty()) {
+      return;
+    }
+    String problem =
+        "the backup lacks the tasks of groups %s, which are now of %s; all others are restored. A full backup may have them: delete the restored data, and run this with that. Otherwise go on. 'viewq recover' looks for a copy, and needs --start-empty if there is none"
+            .formatted(Terminal.ranges(List.copyOf(lacking)), site);
+    if (!waived.names().contains(site)) {
+      throw new CommandException(ExitCode.UNAVAILABLE, problem);
+    }
+    output.warn(problem);
   }
 
   private ReplacedSite replacedSite(Target target) {

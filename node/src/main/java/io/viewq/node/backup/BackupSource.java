@@ -3,6 +3,7 @@ package io.viewq.node.backup;
 import io.viewq.cluster.backup.BackupPoint;
 import java.io.IOException;
 import java.time.Instant;
+import java.util.List;
 import java.util.function.Consumer;
 
 /** A backup, as a restore reads it. Several threads may read a group each. */
@@ -13,10 +14,9 @@ public interface BackupSource {
   /** Returns the fingerprint of the key that signed its cluster's tokens, or 0 if unknown. */
   int tokenKey();
 
-  /** Whether {@link #frozen} can answer for the group. */
-  boolean has(int group);
+  /** Returns the groups that it has files of. The other methods take only those. */
+  List<BackupPoint> groups();
 
-  /** For the child of a split that had not ended, it returns the parent. */
   BackupPoint frozen(int group);
 
   /** Checks a group's checksum, and hands over its chunks in order. */

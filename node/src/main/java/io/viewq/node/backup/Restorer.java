@@ -1,10 +1,14 @@
 package io.viewq.node.backup;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.toMap;
+
 import io.viewq.cluster.backup.BackupPoint;
 import io.viewq.cluster.config.ClusterConfig;
 import io.viewq.cluster.config.ConfigException;
 import io.viewq.cluster.config.NodeConfig;
 import io.viewq.cluster.topology.Member;
+import io.viewq.cluster.topology.SplitLineage;
 import io.viewq.cluster.topology.Topology;
 import io.viewq.cluster.topology.ZoneSets;
 import io.viewq.group.Checkpoint;
@@ -22,7 +26,10 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 
 /** Writes the data directory of a node that has never served from a backup. */
 public final class Restorer {
@@ -30,26 +37,57 @@ public final class Restorer {
   private final NodeConfig node;
   private final ClusterConfig cluster;
   private final Topology map;
-  private final List<Integer> groups;
+
+  /** For each group that the node starts with, the one whose file has its tasks. */
+  private final SortedMap<Integer, Integer> sources;
 
   /** For a node of a new cluster. {@code home} is its directory. */
   public static Restorer inNewCluster(BackupSource backup, NodeConfig node, Path home) {
     Topology map = Topology.of(node.cluster());
-    List<Integer> seated = map.dataGroupsSeating(node.self()).stream().filter(backup::has).toList();
-    return new Restorer(backup, node, home, map, seated);
+    List<Integer> seated = map.dataGroupsSeating(node.self());
+    return new Restorer(backup, node, home, map, sourcesOf(seated, map, backup.groups()));
+  }
+
+  /** For a node that has taken a lost one's place in the cluster that was backed up. */
+  public static Restorer inOwnCluster(
+      BackupSource backup, NodeConfig node, Path home, Topology map) {
+    return new Restorer(
+        backup, node, home, map, sourcesInOwnCluster(map, node.self(), backup.groups()));
   }
 
   /**
-   * For a node that has taken a lost one's place in the cluster that was backed up. The child of a
-   * split that the backup has no file of is left out: its parent makes it again.
+   * Returns, for each group that such a node starts with, the one whose file has its tasks. A child
+   * that has yet to serve is left to its parent, which makes it as soon as it is recovered.
    */
-  public static Restorer inOwnCluster(
-      BackupSource backup, NodeConfig node, Path home, Topology map) {
-    List<Integer> seated =
-        groupsWithoutCopy(map, node.self()).stream()
-            .filter(group -> backup.has(group) && backup.frozen(group).group() == group)
-            .toList();
-    return new Restorer(backup, node, home, map, seated);
+  public static SortedMap<Integer, Integer> sourcesInOwnCluster(
+      Topology map, NodeId self, List<BackupPoint> files) {
+    SortedMap<Integer, Integer> sources = sourcesOf(groupsWithoutCopy(map, self), map, files);
+    sources
+        .entrySet()
+        .removeIf(it -> !it.getKey().equals(it.getValue()) && isNew(map, it.getKey()));
+    return sources;
+  }
+
+  private static boolean isNew(Topology map, int child) {
+    return map.splitOf(child).filter(map::isOver).isEmpty();
+  }
+
+  /** Returns those of the {@link #groupsWithoutCopy} whose tasks are in none of the files. */
+  public static List<Integer> groupsLackingIn(List<BackupPoint> files, Topology map, NodeId self) {
+    List<Integer> waiting = groupsWithoutCopy(map, self);
+    Set<Integer> found = sourcesOf(waiting, map, files).keySet();
+    return waiting.stream().filter(group -> !found.contains(group)).toList();
+  }
+
+  private static SortedMap<Integer, Integer> sourcesOf(
+      List<Integer> groups, Topology map, List<BackupPoint> files) {
+    Map<Integer, Integer> splits =
+        files.stream().collect(toMap(BackupPoint::group, BackupPoint::splits, (one, _) -> one));
+    SortedMap<Integer, Integer> sources = new TreeMap<>();
+    for (int group : groups) {
+      SplitLineage.of(map, group).sourceAmong(splits).ifPresent(it -> sources.put(group, it));
+    }
+    return sources;
   }
 
   /**
@@ -72,14 +110,15 @@ public final class Restorer {
    * @throws ConfigException if that leaves out all of the node's groups
    */
   private Restorer(
-      BackupSource backup, NodeConfig node, Path home, Topology map, List<Integer> seated) {
+      BackupSource backup, NodeConfig node, Path home, Topology map, Map<Integer, Integer> seated) {
     this.backup = backup;
     this.node = node;
     this.cluster = node.cluster();
     this.map = map;
     Set<Integer> founded = FoundingRecord.groupsIn(home, cluster.name());
-    this.groups = seated.stream().filter(group -> !founded.contains(group)).toList();
-    if (groups.isEmpty() && !seated.isEmpty()) {
+    this.sources = new TreeMap<>(seated);
+    sources.keySet().removeAll(founded);
+    if (sources.isEmpty() && !seated.isEmpty()) {
       throw new ConfigException(
           "all groups of %s have served already, as %s shows. %s. To go back to a backup, make a new cluster with 'viewq init --for-restore'"
               .formatted(
@@ -93,7 +132,12 @@ public final class Restorer {
 
   /** Returns the groups that the node starts with. */
   public List<Integer> groups() {
-    return groups;
+    return List.copyOf(sources.keySet());
+  }
+
+  /** Returns the groups whose files it reads. */
+  public Set<Integer> files() {
+    return Set.copyOf(sources.values());
   }
 
   public void write(Path data) throws IOException, InterruptedException {
@@ -104,18 +148,22 @@ public final class Restorer {
   }
 
   private Checkpoint restore(int group, Store store) throws IOException {
-    BackupPoint frozen = backup.frozen(group);
+    BackupPoint frozen = backup.frozen(requireNonNull(sources.get(group)));
     Restore rows = store.restore(frozen.checkpoint());
     backup.read(frozen.group(), chunk -> rows.write(chunk).join());
     rows.commit().join();
-    Checkpoint seed = revive(store, group, frozen, backup.dateOf(group), map, cluster);
+    Checkpoint seed = revive(store, group, frozen, backup.dateOf(frozen.group()), map, cluster);
     if (!map.isPublished() && backup.tokenKey() != 0) {
       BackupRestore.revokeKey(store, seed, backup.tokenKey());
     }
     return seed;
   }
 
-  /** Takes a store that holds a backup's rows to the point from which the group goes on. */
+  /**
+   * Takes a store that holds a backup's rows to the point from which the group goes on.
+   *
+   * @param frozen the group's own, or that of an ancestor which still had its zones
+   */
   public static Checkpoint revive(
       Store store,
       int group,
@@ -127,7 +175,12 @@ public final class Restorer {
     Checkpoint seed = frozen.seed(takenAt).checkpointFor(map.replicasOf(group));
     long keepMillis = cluster.keepFinished().toMillis();
     if (map.isPublished()) {
-      BackupRestore.reviveInOwnCluster(store, seed, zones, ZoneSets.wanted(map, group), keepMillis);
+      int source = frozen.group();
+      BackupRestore.reviveInOwnCluster(
+          store, seed, ZoneSets.first(map, source), ZoneSets.wanted(map, source), keepMillis);
+      if (source != group) {
+        BackupRestore.splitOff(store, seed, ZoneSets.first(map, source), zones, keepMillis);
+      }
     } else {
       BackupRestore.revive(store, seed, zones, frozen.splits(), keepMillis);
     }

@@ -1,13 +1,17 @@
 package io.viewq.simulator.directory;
 
+import static java.util.Objects.requireNonNull;
+
 import io.viewq.cluster.backup.BackupPoint;
 import io.viewq.cluster.topology.Topology;
 import io.viewq.node.backup.Restorer;
 import io.viewq.rows.MemoryStore;
+import io.viewq.rows.RowReader;
 import io.viewq.rows.Table;
 import io.viewq.simulator.check.CheckFailure;
 import io.viewq.simulator.cluster.Node;
 import io.viewq.simulator.cluster.RunningNode;
+import io.viewq.state.zones.ZoneSet;
 import io.viewq.state.zones.ZonesRow;
 import java.time.Instant;
 import java.util.Arrays;
@@ -45,25 +49,31 @@ record SiteBackup(Map<Integer, MemoryStore> stores) {
     Topology map = machine.files().seed().orElseThrow();
     List<MemoryStore> filled =
         IntStream.range(0, map.groups().size()).mapToObj(_ -> new MemoryStore()).toList();
-    for (int group : Restorer.groupsWithoutCopy(map, machine.name())) {
-      MemoryStore saved = stores.get(group);
-      if (saved != null) {
-        BackupPoint frozen = BackupPoint.at(group, saved.checkpoint(), 0, map.level());
-        saved.snapshot().copyTo(filled.get(group).restore(frozen.checkpoint()));
-        var _ =
-            Restorer.revive(
-                filled.get(group),
-                group,
-                frozen,
-                TAKEN_AT,
-                map,
-                machine.files().config().cluster());
-        if (!Arrays.equals(zonesIn(saved), zonesIn(filled.get(group)))) {
-          throw new CheckFailure("a restore has changed a group's zones", "group " + group);
-        }
-      }
-    }
+    Map<Integer, BackupPoint> files = new TreeMap<>();
+    stores.forEach(
+        (group, saved) ->
+            files.put(
+                group, BackupPoint.at(group, saved.checkpoint(), splitsIn(saved), map.level())));
+    Restorer.sourcesInOwnCluster(map, machine.name(), List.copyOf(files.values()))
+        .forEach(
+            (group, source) -> {
+              MemoryStore saved = requireNonNull(stores.get(source));
+              BackupPoint frozen = requireNonNull(files.get(source));
+              MemoryStore store = filled.get(group);
+              saved.snapshot().copyTo(store.restore(frozen.checkpoint()));
+              var _ =
+                  Restorer.revive(
+                      store, group, frozen, TAKEN_AT, map, machine.files().config().cluster());
+              if (group.equals(source) && !Arrays.equals(zonesIn(saved), zonesIn(store))) {
+                throw new CheckFailure("a restore has changed a group's zones", "group " + group);
+              }
+            });
     machine.fill(filled);
+  }
+
+  private static int splitsIn(MemoryStore store) {
+    byte[] row = zonesIn(store);
+    return row == null ? 0 : ZoneSet.read(new RowReader(row)).splits().size();
   }
 
   private static byte @Nullable [] zonesIn(MemoryStore store) {
