@@ -54,6 +54,9 @@ public record Backup(Path directory, Sums sums, Manifest manifest, Duration keep
       @JsonInclude(JsonInclude.Include.NON_EMPTY) String site,
       @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Gap> missing,
       @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, Instant> olderSites) {
+    /** A keeper that cannot know the age of its copy gives one of decades. */
+    private static final Instant UNKNOWN_BEFORE = Instant.parse("2020-01-01T00:00:00Z");
+
     public String inWords() {
       return Terminal.escape(
           String.format(
@@ -80,8 +83,9 @@ public record Backup(Path directory, Sums sums, Manifest manifest, Duration keep
           .map(
               it ->
                   (it.getKey().equals(FirstSites.NO_SITE) ? "some shared zones" : it.getKey())
-                      + " as of "
-                      + it.getValue())
+                      + (it.getValue().isBefore(UNKNOWN_BEFORE)
+                          ? " of unknown age"
+                          : " as of " + it.getValue()))
           .collect(joining(" and "));
     }
   }
