@@ -7,7 +7,9 @@ import io.viewq.protocol.wire.Claim;
 import io.viewq.protocol.wire.ClaimTask;
 import io.viewq.protocol.wire.ClaimedTask;
 import io.viewq.protocol.wire.Configure;
+import io.viewq.protocol.wire.Configure;
 import io.viewq.protocol.wire.ErrorCode;
+import io.viewq.protocol.wire.OnOverdue;
 import io.viewq.protocol.wire.Failure;
 import io.viewq.protocol.wire.FailureCause;
 import io.viewq.protocol.wire.GetQueue;
@@ -172,6 +174,31 @@ class NewEraTest extends GroupScenario {
     group.pass(2_000);
 
     assertThat(stateOf("x")).isEqualTo(TaskState.OVERDUE);
+  }
+
+  @Test
+  void aQueuesOwnLimitOnTheGraceWaitsAsLongAndNoTimerSpins() {
+    Configure.Builder settings =
+        Configure.newBuilder()
+            .setQueue(Device.QUEUE)
+            .setOnOverdue(OnOverdue.REQUEUE)
+            .setRequeueGraceMs(2_000);
+    a.send(manager.next(write().setConfigure(settings))).result();
+    hold("x");
+    group.beginEra();
+    group.leap(600_000);
+    group.pass(1_000);
+
+    resume("");
+    b.dispatcher.writeBack();
+    b.restart();
+    int entries = group.logSize();
+    group.pass(StateMachine.LEASE_GRACE_MILLIS - 1_000);
+    assertThat(stateOf("x")).isEqualTo(TaskState.CLAIMED);
+    assertThat(group.logSize() - entries).as("timer messages").isLessThan(100);
+    group.pass(2_000);
+
+    assertThat(stateOf("x")).isNotEqualTo(TaskState.CLAIMED);
   }
 
   @Test

@@ -7,6 +7,7 @@ import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Resume;
 import io.viewq.protocol.wire.Resumed;
+import io.viewq.state.tasks.LogVersion;
 import io.viewq.state.tasks.Quarantine;
 import io.viewq.state.tasks.TaskBoard;
 
@@ -48,7 +49,7 @@ record EraRules(StateMachine state) {
     return position - (followsRestore ? 2 : 1);
   }
 
-  Outcome apply(Resume resume, long position) {
+  Outcome apply(Resume resume, LogVersion version, long position) {
     TaskBoard board = state.board();
     Quarantine quarantine = board.quarantine();
     ZonePrefix asked = ZonePrefix.of(resume.getZonePrefix(), resume.getWithSiteZone());
@@ -61,7 +62,11 @@ record EraRules(StateMachine state) {
       }
       board.resume(prefix);
       // As after an outage, holders need time to come back and extend.
-      board.holdLeasesUntil(state.checkpoint().timeMillis() + StateMachine.LEASE_GRACE_MILLIS);
+      long heldUntilMillis = state.checkpoint().timeMillis() + StateMachine.LEASE_GRACE_MILLIS;
+      board.holdLeasesUntil(heldUntilMillis);
+      if (version.isAtLeast(LogVersion.V9)) {
+        board.holdGracesUntil(heldUntilMillis);
+      }
     }
     Resumed.Builder resumed = Resumed.newBuilder();
     if (quarantine.era() != 0) {

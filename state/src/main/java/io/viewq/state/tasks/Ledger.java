@@ -18,8 +18,14 @@ final class Ledger {
 
   final long keepFinishedMillis;
 
-  /** No lease ends before this. */
+  /** No lease ends before this, unless its queue limits the grace. */
   long leasesHeldUntilMillis;
+
+  /**
+   * Nor does one in such a queue end before this. Only a resume sets it, since no holder could
+   * extend in the quarantine. It is 0, and not stored, below level 4.
+   */
+  long gracesHeldUntilMillis;
 
   /** The delays that were due by this time have ended, and no others. */
   long delaysEndedMillis;
@@ -176,14 +182,14 @@ final class Ledger {
     out.unsigned(downtimeMillis).flag(countsDowntime).unsigned(countedDowntimeMillis);
     wallClock.write(restoredTokens.write(out)).flag(forgetsQueues).flag(purge != null);
     (purge == null ? out : purge.write(out)).flag(true); // Release 0.3.0 ended the row before this.
-    return wallClock
+    wallClock
         .writeBreaks(out)
         .unsigned(lastTicketOfFirstLevel)
         .unsigned(eventsOfDroppedZonesEnd)
         .unsigned(sitesGivenTo)
         .flag(formerUpgrades.mayBeDamagedElsewhere())
-        .flag(formerUpgrades.hadDamagedLocks())
-        .finish();
+        .flag(formerUpgrades.hadDamagedLocks());
+    return (gracesHeldUntilMillis == 0 ? out : out.unsigned(gracesHeldUntilMillis)).finish();
   }
 
   private void decode(RowReader in) {
@@ -225,5 +231,6 @@ final class Ledger {
     eventsOfDroppedZonesEnd = in.unsigned();
     sitesGivenTo = in.unsigned();
     formerUpgrades = new FormerUpgrades(conversion, in.flag(), in.flag());
+    gracesHeldUntilMillis = in.hasMore() ? in.unsigned() : 0;
   }
 }

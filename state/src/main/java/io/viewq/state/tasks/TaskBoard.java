@@ -477,6 +477,11 @@ public final class TaskBoard {
     timers.holdLeasesUntil(millis);
   }
 
+  /** Lets no queue's {@code requeue_grace_ms} end a lease before that group time either. */
+  public void holdGracesUntil(long millis) {
+    tables.ledger().gracesHeldUntilMillis = millis;
+  }
+
   /** Makes every later token, and every id that is made up, come from above that number. */
   public void skipTokensTo(long number) {
     tables.ledger().skipTicketsTo(number);

@@ -50,7 +50,9 @@ final class Timers {
     // Until a fresh claim is settled, nothing tells whether its queue limits the grace.
     long graceMillis =
         Math.min(
-            dueMillisOf(tables.leases().firstGraceEnd()), tables.held().fresh.firstDueMillis());
+            Math.max(
+                dueMillisOf(tables.leases().firstGraceEnd()), tables.ledger().gracesHeldUntilMillis),
+            tables.held().fresh.firstDueMillis());
     long leaseMillis =
         Math.min(graceMillis, Math.max(firstLeaseMillis(), tables.ledger().leasesHeldUntilMillis));
     return Math.min(Math.min(firstDueMillis(tables.delays()), leaseMillis), nextDropMillis());
@@ -104,6 +106,7 @@ final class Timers {
             }
           });
     }
+    if (leasesDueByMillis >= tables.ledger().gracesHeldUntilMillis) {
     answerAlarms(
         leases::firstGraceEnd,
         leasesDueByMillis,
@@ -114,6 +117,7 @@ final class Timers {
             requeueOrPostpone(queue, leasesDueByMillis, nowMillis);
           }
         });
+    }
     for (int i = 0; i < CLAIMS_SWEPT_PER_RUN; i++) {
       tables.held().fresh.sweep(nowMillis);
       tables.room().make();
