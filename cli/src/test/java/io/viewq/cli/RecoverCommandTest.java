@@ -86,6 +86,21 @@ class RecoverCommandTest extends CommandTest {
   }
 
   @Test
+  void listsWhatWasLeftOutAndSaysToCompleteWhatWasDone() {
+    String file = "set-aside/tasks-left-out-of-group-0-after-7-events.jsonl";
+    nodes.forEach(node -> node.isQuarantined = true);
+    nodes.getLast().leftOutLines =
+        Map.of(file, List.of("{\"zone\":\"wh07\",\"task\":\"o9\\u001b\",\"event\":\"completed\"}"));
+
+    String said = viewq("recover --yes").out();
+
+    assertThat(said)
+        .contains("n3  " + file)
+        .containsSubsequence("Complete the held", "Do not", "'viewq resume'", "Claim each other");
+    assertThat(viewq("recover --yes").out()).contains("nothing to recover", file);
+  }
+
+  @Test
   void saysThatARecoveredGroupWaitsForTheDirectory() {
     String awaited = "word of the zones that the group still owns";
     nodes.forEach(node -> node.awaited = Awaited.DIRECTORY);

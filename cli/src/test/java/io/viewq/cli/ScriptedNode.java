@@ -36,6 +36,7 @@ import io.viewq.protocol.wire.SessionOpened;
 import io.viewq.rows.MemoryStore;
 import io.viewq.service.Caller;
 import io.viewq.state.validation.ValidRequest;
+import io.viewq.storage.LeftOutEvents;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -72,6 +73,8 @@ final class ScriptedNode implements Backend, AutoCloseable {
 
   volatile boolean isDirectoryBehind;
   volatile boolean isDirectoryEmpty;
+  volatile boolean isQuarantined;
+  volatile Map<String, List<String>> leftOutLines = Map.of();
   volatile Awaited awaited = Awaited.OTHER;
   volatile Optional<String> trouble = Optional.empty();
   volatile List<NodeId> suspected = List.of();
@@ -138,7 +141,7 @@ final class ScriptedNode implements Backend, AutoCloseable {
   public CompletableFuture<List<ReplicaState>> replicas() {
     return CompletableFuture.completedFuture(
         List.of(
-            new ReplicaState(0, status, Checkpoint.ORIGIN, logEnd, recentViews).awaiting(awaited)));
+            new ReplicaState(0, status, Checkpoint.ORIGIN, logEnd, recentViews).awaiting(awaited).withQuarantine(isQuarantined)));
   }
 
   @Override
@@ -180,6 +183,16 @@ final class ScriptedNode implements Backend, AutoCloseable {
   }
 
   private final class ScriptedDirectory implements Administration {
+    @Override
+    public CompletableFuture<List<String>> tasksSetAside() {
+      return CompletableFuture.completedFuture(List.copyOf(leftOutLines.keySet()));
+    }
+
+    @Override
+    public CompletableFuture<LeftOutEvents> leftOutEvents(String path) {
+      return CompletableFuture.completedFuture(new LeftOutEvents(leftOutLines.get(path), true));
+    }
+
     @Override
     public MapPage map() {
       onReadingMap.run();

@@ -1,5 +1,6 @@
 package io.viewq.cli;
 
+import static io.viewq.cli.InProcessCluster.await;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -11,6 +12,7 @@ import io.viewq.state.levels.Program;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Tag;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -61,6 +63,17 @@ class UpgradeMishapsTest {
       node.forgetWitness();
       Directories.delete(home);
       Directories.copy(first, home);
+      LocalNode second = running.cluster.node("n2");
+      second.kill();
+      await(() -> !running.cluster.inspector().isReady(running.cluster.node("n1").address()));
+      node.start();
+      await(() -> Files.readString(node.log()).contains("may be their last copy"));
+      node.kill();
+      assertThat(home.resolve("data/set-aside")).doesNotExist();
+      second.start();
+      for (LocalNode other : List.of(running.cluster.node("n1"), second)) {
+        await(() -> running.cluster.inspector().isReady(other.address()));
+      }
       assertThatThrownBy(running.cluster::start)
           .hasMessageContainingAll("status 1", "from before the upgrade");
       running.cluster.start();

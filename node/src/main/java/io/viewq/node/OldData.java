@@ -1,5 +1,13 @@
 package io.viewq.node;
 
+import io.viewq.api.survey.ReadyPoll;
+import io.viewq.cluster.security.Tls;
+import io.viewq.cluster.topology.Member;
+import io.viewq.group.NodeId;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import io.viewq.cluster.config.ConfigException;
 import io.viewq.cluster.config.NodeConfig;
 import io.viewq.cluster.config.Origin;
@@ -84,6 +92,7 @@ final class OldData {
    * formats of 0.4.0.
    *
    * @throws NeedsFrozenRelease if one has yet to pass its rise to level 2, and 0.4.0 may still run
+   * @throws ConfigException if 0.4.0 may not, and this disk may have a group's last copy
    */
   void checkGroups(NodeStorage storage) throws IOException {
     Optional<Integer> old = dataGroups(storage).filter(it -> isOld(storage, it)).findFirst();
@@ -100,12 +109,35 @@ final class OldData {
           "group %d in %s is from before level 2, unlike the rest of that directory. Put back the store that the node last ran on"
               .formatted(old.get(), data));
     }
-    // The level could rise so far only once this node had run on a later disk, or an empty one.
+    requireGroupsElsewhere(dataGroups(storage).toList());
     String why =
         "%s is from before the upgrade to level 2, and the cluster has since gone on to level %d. The next start sets it aside, and copies the groups from the other nodes"
             .formatted(data, level);
     storage.directory().log().foundOld(why);
     throw new IOException(why);
+  }
+
+  /**
+   * Mostly this disk is an old image. But a recovery may have raised the level while the node was
+   * off, and data that has been set aside at this level cannot be put back.
+   */
+  private void requireGroupsElsewhere(List<Integer> groups) {
+    Topology map = bestMap();
+    List<Member> others =
+        map.nodes().stream()
+            .filter(it -> !it.node().equals(node.self()))
+            .filter(it -> groups.stream().anyMatch(map.groupsOf(it.node())::contains))
+            .toList();
+    Set<NodeId> ready = withTls(tls -> ReadyPoll.ask(others, tls));
+    List<Integer> unseen =
+        groups.stream()
+            .filter(it -> map.replicasOf(it).stream().noneMatch(ready::contains))
+            .toList();
+    if (!unseen.isEmpty()) {
+      throw new ConfigException(
+          "%s is from before the upgrade to level 2, and the cluster has since gone on to level %d. No other node of groups %s is ready, so this may be their last copy, and nothing was changed. If 'viewq status' shows them serving, start this node on an empty data directory. Otherwise run 'viewq 0.4.0 node %s' here and on their other such nodes until /ready gives 200, stop those with SIGTERM, and start them as usual"
+              .formatted(data, level, unseen, home));
+    }
   }
 
   private Optional<Integer> savedLevel() {
@@ -137,12 +169,15 @@ final class OldData {
   }
 
   private int askPeers() {
+    OptionalInt heard = withTls(tls -> LevelPoll.ask(node, bestMap(), tls, failed));
+    level = Math.max(level, heard.orElse(0));
+    return level;
+  }
+
+  private <T> T withTls(Function<@Nullable Tls, T> poll) {
     NodeSecurity security = NodeSecurity.read(home, seed.home(), node);
     try {
-      OptionalInt heard =
-          LevelPoll.ask(node, bestMap(), security == null ? null : security.tls(), failed);
-      level = Math.max(level, heard.orElse(0));
-      return level;
+      return poll.apply(security == null ? null : security.tls());
     } finally {
       if (security != null) {
         security.tls().close();
@@ -150,7 +185,7 @@ final class OldData {
     }
   }
 
-  /** Only its addresses matter. */
+  /** It may be outdated, so it only says whom to ask. */
   private Topology bestMap() {
     try {
       if (savedMap.isPresent()) {

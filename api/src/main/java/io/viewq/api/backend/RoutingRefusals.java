@@ -27,7 +27,7 @@ public final class RoutingRefusals {
       retry(
           ErrorCode.NO_QUORUM,
           "The group's old nodes are not fenced, and may still give out its tasks. Retry once 'viewq"
-              + " status' shows that they are, or use 'viewq resume --old-nodes-stopped'.");
+              + " status' shows that they are, or use 'viewq resume --site SITE --old-nodes-stopped'.");
   public static final Reply LATER_ERA =
       retry(
           ErrorCode.NO_QUORUM,

@@ -1,5 +1,8 @@
 package io.viewq.cli.backup;
 
+import static java.util.stream.Collectors.joining;
+
+import io.viewq.protocol.ZonePrefix;
 import io.viewq.admin.ClusterException;
 import io.viewq.admin.CommandException;
 import io.viewq.admin.ExitCode;
@@ -19,11 +22,12 @@ import java.util.stream.Stream;
  * refuse a resume too while there are any, but only this can say so at once, and for all groups.
  *
  * @param site the one that the operator has named, or empty
+ * @param zone likewise. It names a site too if it is that site's name, or begins with it and a dash
  */
-record OldNodes(Reached reached, String site, List<Integer> groups) {
+record OldNodes(Reached reached, String site, String zone, List<Integer> groups) {
   private static final Duration PATIENCE = Duration.ofSeconds(10);
 
-  /** Throws if some are not fenced, unless the operator has given the word, which it records. */
+  /** Throws if some are not fenced, unless the operator has named them in a word, which it records. */
   void requireStopped(boolean hasWord) throws IOException, InterruptedException {
     try (DirectoryClient directory =
         new DirectoryClient(List.of(reached.contact()), reached.credentials(), PATIENCE)) {
@@ -34,11 +38,16 @@ record OldNodes(Reached reached, String site, List<Integer> groups) {
                   Stream.of(site).filter(it -> hasWord && Fences.isUnfenced(map, it)))
               .distinct()
               .toList();
-      if (!unfenced.isEmpty() && !hasWord) {
+      List<String> uncovered = unfenced.stream().filter(it -> !hasWord || !isNamed(it)).toList();
+      if (!uncovered.isEmpty()) {
         throw new CommandException(
             ExitCode.REFUSED,
-            "the old nodes of %s are not fenced, and may be sending robots to the same tasks, so nothing was resumed. Let them reach another site; or make sure that they are stopped or destroyed, and add --old-nodes-stopped"
-                .formatted(String.join(" and ", unfenced)));
+            "the old nodes of %s are not fenced, and may be sending robots to the same tasks, so nothing was resumed. Let them reach another site; or make sure that they are stopped or destroyed, and run %s"
+                .formatted(
+                    String.join(" and ", uncovered),
+                    uncovered.stream()
+                        .map("'viewq resume --site %s --old-nodes-stopped'"::formatted)
+                        .collect(joining(" and "))));
       }
       for (String name : unfenced) {
         var _ = directory.propose(Proposal.of(new MapChange.VouchForFence(name, map.version())));
@@ -50,5 +59,9 @@ record OldNodes(Reached reached, String site, List<Integer> groups) {
     } catch (ClusterException e) {
       throw new CommandException(ExitCode.UNAVAILABLE, "nothing was resumed: " + e.getMessage());
     }
+  }
+
+  private boolean isNamed(String name) {
+    return site.isEmpty() ? ZonePrefix.ofSite(name).covers(zone) : site.equals(name);
   }
 }

@@ -86,7 +86,7 @@ public final class ResumeCommand implements Callable<Integer> {
   @Option(
       names = "--old-nodes-stopped",
       description =
-          "Your word that a promoted or replaced site's old nodes are stopped. It is needed until they are fenced.")
+          "Your word that the old nodes of the site that you name are stopped. A promoted or replaced site needs it until they are fenced.")
   private boolean areOldNodesStopped;
 
   @Mixin private ClusterOptions cluster;
@@ -115,6 +115,7 @@ public final class ResumeCommand implements Callable<Integer> {
         new OldNodes(
                 cluster.reach(output),
                 site,
+                name,
                 checked.stream().map(QuarantineInfo::getGroup).toList())
             .requireStopped(areOldNodesStopped);
       }

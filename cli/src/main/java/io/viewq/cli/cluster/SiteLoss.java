@@ -22,6 +22,10 @@ final class SiteLoss {
   @Option(names = "--yes", description = "Accept the loss without being asked.")
   private boolean confirmed;
 
+  /** Only a cluster below level 3 can need it, and the refusal then names it. */
+  @Option(names = "--without-absent-groups", hidden = true)
+  private boolean waivesAbsentGroups;
+
   /** Returns the groups that the plan takes from their nodes without a move. */
   static List<Integer> reseatedGroups(Topology before, Topology plan) {
     return before
@@ -45,7 +49,7 @@ final class SiteLoss {
   void accept(String site, String risk, Health health, DirectoryClient directory, PrintWriter out)
       throws IOException, InterruptedException {
     LevelForRecovery level = new LevelForRecovery(health);
-    level.explain(out);
+    level.explain(site, waivesAbsentGroups, out);
     out.println(risk);
     if (!confirmed) {
       out.print("Type the site's name to go on: ");

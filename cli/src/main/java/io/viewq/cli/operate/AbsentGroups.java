@@ -34,8 +34,12 @@ public final class AbsentGroups {
   @Option(
       names = "--without-absent-groups",
       description =
-          "Go on though groups that cannot be asked may know of revocations, sites or moves that the directory has lost.")
+          "Go on though groups that cannot be asked may know of revocations, sites or moves that the directory has lost, or miss the rise to level 3.")
   private boolean hasConsent;
+
+  boolean hasConsent() {
+    return hasConsent;
+  }
 
   /** For a directory that could not take back all that the operator's files know. */
   void requireConsentToForget() {

@@ -72,16 +72,6 @@ public final class RecoverCommand implements Callable<Integer> {
       "If the group that was split has been recovered to before that, its nodes keep those tasks in"
           + " set-aside/, but none that answers lists them. Start those nodes, or see docs/operating/moving-zones.md.";
 
-  private static final String LEFT_TO_DO =
-      """
-
-      What is left to do:
-      1. Stop the robots of those groups' zones, and compare the tasks with the floor. Cancel any
-         that were done, release those that nobody has, and enqueue again what is missing.
-      2. Run 'viewq resume', or 'viewq resume NAME' for a zone or site that is checked.
-      3. Start or replace the nodes that 'viewq status' shows as missing.\
-      """;
-
   private static final Duration DIRECTORY_PATIENCE = Duration.ofSeconds(20);
 
   private final BufferedReader answers =
@@ -154,7 +144,7 @@ public final class RecoverCommand implements Callable<Integer> {
         throw new CommandException(ExitCode.UNAVAILABLE, DIRECTORY_FIRST);
       }
       LevelForRecovery level = new LevelForRecovery(health);
-      level.explain(out);
+      level.explain(/* lostSite= */ "", absentGroups.hasConsent(), out);
       out.println(RISK);
       requireConsentToStartEmpty(plan, out);
       if (filed.knowMoreThan(plan.map())) {
@@ -252,7 +242,7 @@ public final class RecoverCommand implements Callable<Integer> {
     output.print(recovered, words -> HealthText.summary(words, recovered));
     LeftOutList.print(nodes, recovered, out);
     if (!recovered.quarantined().isEmpty()) {
-      out.println(LEFT_TO_DO);
+      RecoveryText.printNextSteps(plan.map(), recovered.quarantined(), out);
     }
     if (!recovered.waiting().isEmpty() || !plan.isDone(recovered)) {
       HealthText.likeGroups(out, recovered, recovered.waiting(), recovered.directory());
