@@ -1354,6 +1354,34 @@ paths:
               schema: { type: object }
         default: { $ref: "#/components/responses/Error" }
 
+  /v1/node/left-out:
+    post:
+      tags: [Inspection]
+      operationId: readLeftOut
+      summary: Read the first mebibyte of this node's list of what a recovery has left out
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [file]
+              properties:
+                file: { type: string, description: One of the `task_files` of `/v1/node/set-aside`. }
+            example: { file: set-aside/tasks-left-out-of-group-57-after-88123407-events.jsonl }
+      responses:
+        "200":
+          description: Each line is an event in JSON.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  lines: { type: array, items: { type: string } }
+                  whole: { type: boolean, description: Whether the file has no more. }
+        default: { $ref: "#/components/responses/Error" }
+
   /v1/node/gap:
     post:
       tags: [Inspection]

@@ -133,6 +133,7 @@ class SecurePortsTest {
           /v1/node/backup/0          | {"copy": true}
           /v1/node/backed-up         | {"sites": [{"site": "", "age_ms": 0}]}
           /v1/node/gap               | {"group": 0, "after": 0}
+          /v1/node/left-out          | {"file": "x"}
           /v1/node/forgotten/discard | {}
           """)
   void aNodeThatHasMissedARevocationDoesNothingForThatAdmin(String path, String body)

@@ -95,6 +95,7 @@ class RecoverCommandTest extends CommandTest {
     String said = viewq("recover --yes").out();
 
     assertThat(said)
+        .containsPattern("wh07 .* o9\\\\u001[bB] +completed")
         .contains("n3  " + file)
         .containsSubsequence("Complete the held", "Do not", "'viewq resume'", "Claim each other");
     assertThat(viewq("recover --yes").out()).contains("nothing to recover", file);

@@ -59,13 +59,15 @@ class RemoveSiteTest extends InProcessClusterScenario {
     cluster.crash(2);
     assertRefused(cluster.viewq("cluster remove-site wh01"), "do not serve", "--discard");
 
-    succeed(cluster.viewq("cluster remove-site wh01 --discard --yes"));
+    assertThat(succeed(cluster.viewq("cluster remove-site wh01 --discard --yes")).out())
+        .contains("'viewq resume --site wh01 --old-nodes-stopped'");
 
     succeed(cluster.viewq("cluster remove-site wh01 --discard --yes"));
     assertThat(cluster.get(1, "/v1/zones/wh01-a/queues").get("queues")).isEmpty();
     assertThat(cluster.viewq("revoke 000000000000000a").err()).contains("wh01 are not fenced");
     assertRefused(
-        cluster.viewq("resume --old-nodes-stopped"), "'viewq resume --site wh01 --old-nodes-stopped'");
+        cluster.viewq("resume --old-nodes-stopped"),
+        "'viewq resume --site wh01 --old-nodes-stopped'");
     succeed(cluster.viewq("resume --site=wh01 --old-nodes-stopped"));
     succeed(cluster.viewq("revoke 000000000000000a"));
     cluster.start(2);

@@ -9,6 +9,7 @@ import io.viewq.api.backend.Administration;
 import io.viewq.api.backend.Awaited;
 import io.viewq.api.backend.Backend;
 import io.viewq.api.backend.Backend.ReplicaState;
+import io.viewq.api.backend.LeftOutEvents;
 import io.viewq.api.backend.RecoveryOrder;
 import io.viewq.api.backend.RecoveryResult;
 import io.viewq.cluster.config.Address;
@@ -36,7 +37,6 @@ import io.viewq.protocol.wire.SessionOpened;
 import io.viewq.rows.MemoryStore;
 import io.viewq.service.Caller;
 import io.viewq.state.validation.ValidRequest;
-import io.viewq.storage.LeftOutEvents;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -141,7 +141,9 @@ final class ScriptedNode implements Backend, AutoCloseable {
   public CompletableFuture<List<ReplicaState>> replicas() {
     return CompletableFuture.completedFuture(
         List.of(
-            new ReplicaState(0, status, Checkpoint.ORIGIN, logEnd, recentViews).awaiting(awaited).withQuarantine(isQuarantined)));
+            new ReplicaState(0, status, Checkpoint.ORIGIN, logEnd, recentViews)
+                .awaiting(awaited)
+                .withQuarantine(isQuarantined)));
   }
 
   @Override

@@ -2,6 +2,7 @@ package io.viewq.node;
 
 import io.viewq.api.backend.Administration;
 import io.viewq.api.backend.Backend;
+import io.viewq.api.backend.LeftOutEvents;
 import io.viewq.api.backend.OldReplica;
 import io.viewq.cluster.config.ClusterConfig;
 import io.viewq.cluster.config.Origin;
@@ -20,7 +21,6 @@ import io.viewq.node.directory.Founders;
 import io.viewq.node.host.Host;
 import io.viewq.node.host.HostedReplicas;
 import io.viewq.node.relay.Router;
-import io.viewq.storage.LeftOutEvents;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -163,7 +163,7 @@ record NodeAdministration(
 
   @Override
   public CompletableFuture<LeftOutEvents> leftOutEvents(String path) {
-    return host.leftOutEvents(path);
+    return host.readTasksSetAside(path, LeftOutEvents.MOST_BYTES).thenApply(LeftOutEvents::in);
   }
 
   @Override

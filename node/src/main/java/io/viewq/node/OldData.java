@@ -1,20 +1,16 @@
 package io.viewq.node;
 
 import io.viewq.api.survey.ReadyPoll;
-import io.viewq.cluster.security.Tls;
-import io.viewq.cluster.topology.Member;
-import io.viewq.group.NodeId;
-import java.util.List;
-import java.util.Set;
-import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 import io.viewq.cluster.config.ConfigException;
 import io.viewq.cluster.config.NodeConfig;
 import io.viewq.cluster.config.Origin;
 import io.viewq.cluster.security.NodeSecurity;
+import io.viewq.cluster.security.Tls;
+import io.viewq.cluster.topology.Member;
 import io.viewq.cluster.topology.Topology;
 import io.viewq.cluster.topology.TopologyJson;
 import io.viewq.group.Journal;
+import io.viewq.group.NodeId;
 import io.viewq.group.log.Entry;
 import io.viewq.node.directory.MapSeed;
 import io.viewq.node.peer.LevelPoll;
@@ -29,10 +25,14 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Iterator;
+import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides whether a starting node must leave its data to the frozen copy of 0.4.0. That has the old

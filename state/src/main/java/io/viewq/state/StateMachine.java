@@ -164,7 +164,8 @@ public final class StateMachine {
         yield Outcome.NONE;
       }
       case Ordered.Revocations change -> revocations.apply(change);
-      case Ordered.Resume resume -> eras.apply(resume.request().getResume(), resume.version(), position);
+      case Ordered.Resume resume ->
+          eras.apply(resume.request().getResume(), resume.version(), position);
       case Ordered.Level rise -> level.apply(rise, position);
       case Ordered.AboutSession about -> rules.apply(about, position);
       case Ordered.Timer timer -> {

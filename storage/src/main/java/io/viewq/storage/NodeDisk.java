@@ -71,8 +71,8 @@ public interface NodeDisk {
     return CompletableFuture.completedFuture(List.of());
   }
 
-  /** Reads one of those files, which must be one of such events. */
-  default CompletableFuture<LeftOutEvents> leftOutEvents(String path) {
+  /** Reads the start of one of those files, and fails for any other path. */
+  default CompletableFuture<byte[]> readTasksSetAside(String path, int mostBytes) {
     return CompletableFuture.failedFuture(new IllegalStateException("it keeps no files"));
   }
 

@@ -193,8 +193,8 @@ public final class NodeStorage implements NodeDisk, AutoCloseable {
   }
 
   @Override
-  public CompletableFuture<LeftOutEvents> leftOutEvents(String path) {
-    return readLater(() -> LeftOutEvents.read(disk, path));
+  public CompletableFuture<byte[]> readTasksSetAside(String path, int mostBytes) {
+    return readLater(() -> SetAsideTasks.read(disk, path, mostBytes));
   }
 
   private interface Reading<T> {

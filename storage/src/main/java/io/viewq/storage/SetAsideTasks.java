@@ -5,6 +5,7 @@ import io.viewq.storage.disk.DiskFile;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.nio.file.NoSuchFileException;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -43,6 +44,18 @@ final class SetAsideTasks {
             .filter(path -> path.startsWith(PREFIX) && path.endsWith(SUFFIX))
             .toList()
         : List.of();
+  }
+
+  /** See {@link NodeDisk#readTasksSetAside}. */
+  static byte[] read(Disk disk, String path, int mostBytes) throws IOException {
+    if (!in(disk).contains(path)) {
+      throw new NoSuchFileException(path);
+    }
+    try (DiskFile file = disk.open(path)) {
+      ByteBuffer start = ByteBuffer.allocate((int) Math.min(file.size(), mostBytes));
+      file.read(start, 0);
+      return start.array();
+    }
   }
 
   private static void append(DiskFile file, byte[] line) {

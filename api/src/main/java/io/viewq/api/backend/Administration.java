@@ -6,7 +6,6 @@ import io.viewq.cluster.topology.MapPage;
 import io.viewq.cluster.topology.Proposal;
 import io.viewq.cluster.topology.ProposalResult;
 import io.viewq.group.Checkpoint;
-import io.viewq.storage.LeftOutEvents;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;

@@ -14,6 +14,7 @@ enum AdminPath {
   CHUNKS("v1/node/chunks/*", Permission.BACK_UP, Judge.ITS_WORK),
   BACKED_UP("v1/node/backed-up", Permission.BACK_UP, Judge.DIRECTORY_OR_A_GROUP),
   GAP("v1/node/gap", Permission.BACK_UP, Judge.ITS_WORK),
+  LEFT_OUT("v1/node/left-out", Permission.BACK_UP, Judge.DIRECTORY_OR_A_GROUP),
   CHANGES("v1/cluster/changes", Permission.ADMINISTER, Judge.ITS_WORK),
   RECOVER("v1/node/recover", Permission.ADMINISTER, Judge.ITS_WORK),
   DISCARD("v1/node/forgotten/discard", Permission.ADMINISTER, Judge.DIRECTORY),

@@ -83,6 +83,11 @@ final class AdminRoutes {
         gate.requireRevocations();
         yield gaps.read(body, bearer);
       }
+      case LEFT_OUT -> {
+        gate.requireRevocations();
+        String file = LeftOutPage.fileIn(body);
+        yield onceJudged(path, gate, () -> new LeftOutPage(backend).read(file));
+      }
       case CHANGES -> directory.change(received, gate);
       case RECOVER -> pages.recover(orderIn(body, gate));
       case DISCARD -> withoutBody(path, received, gate, directory::discard);

@@ -17,10 +17,14 @@ record LeftOutPage(Backend backend) {
   private static final Shape<Asked> BODY =
       Shape.<Asked>empty().required("file", (asked, json) -> asked.file = json.string());
 
-  CompletableFuture<Response> read(byte[] body) throws InvalidRequestException {
+  static String fileIn(byte[] body) throws InvalidRequestException {
+    return JsonBody.read(body, BODY, new Asked()).file;
+  }
+
+  CompletableFuture<Response> read(String file) {
     return backend
         .administration()
-        .leftOutEvents(JsonBody.read(body, BODY, new Asked()).file)
+        .leftOutEvents(file)
         .thenApply(
             start ->
                 Response.ok(

@@ -2,7 +2,6 @@ package io.viewq.cli.backup;
 
 import static java.util.stream.Collectors.joining;
 
-import io.viewq.protocol.ZonePrefix;
 import io.viewq.admin.ClusterException;
 import io.viewq.admin.CommandException;
 import io.viewq.admin.ExitCode;
@@ -12,6 +11,7 @@ import io.viewq.cluster.topology.Fences;
 import io.viewq.cluster.topology.MapChange;
 import io.viewq.cluster.topology.Proposal;
 import io.viewq.cluster.topology.Topology;
+import io.viewq.protocol.ZonePrefix;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -27,7 +27,9 @@ import java.util.stream.Stream;
 record OldNodes(Reached reached, String site, String zone, List<Integer> groups) {
   private static final Duration PATIENCE = Duration.ofSeconds(10);
 
-  /** Throws if some are not fenced, unless the operator has named them in a word, which it records. */
+  /**
+   * Throws if some are not fenced, unless the operator has named them in a word, which it records.
+   */
   void requireStopped(boolean hasWord) throws IOException, InterruptedException {
     try (DirectoryClient directory =
         new DirectoryClient(List.of(reached.contact()), reached.credentials(), PATIENCE)) {

@@ -160,7 +160,8 @@ final class RemoveSiteCommand extends MoveCommands.MoveCommand {
     return "Removed %s. Stop its nodes, and delete their directories and their data."
             .formatted(site)
         + (discards && !own.isEmpty()
-            ? "%nIts zones give no task out until 'viewq resume --old-nodes-stopped'.".formatted()
+            ? "%nIts zones give no task out until 'viewq resume --site %s --old-nodes-stopped'."
+                .formatted(site)
             : "");
   }
 }

@@ -6,8 +6,8 @@ import io.viewq.admin.ExitCode;
 import io.viewq.admin.connect.DirectoryClient;
 import io.viewq.admin.nodes.Health;
 import io.viewq.admin.text.Terminal;
-import io.viewq.cluster.topology.Majority;
 import io.viewq.cluster.topology.EraGrant;
+import io.viewq.cluster.topology.Majority;
 import io.viewq.cluster.topology.MapChange;
 import io.viewq.cluster.topology.Proposal;
 import io.viewq.state.levels.Program;
@@ -66,7 +66,8 @@ public record LevelForRecovery(Health health) {
         .filter(
             group -> {
               int seats = group.ready().size() + group.notReady().size();
-              return Majority.spare(seats - (int) away.stream().filter(group::isOn).count(), seats) < 0;
+              return Majority.spare(seats - (int) away.stream().filter(group::isOn).count(), seats)
+                  < 0;
             })
         .map(Health.Group::group)
         .toList();

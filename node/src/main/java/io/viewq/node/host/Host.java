@@ -23,7 +23,6 @@ import io.viewq.service.Dispatcher;
 import io.viewq.service.Unconfirmed;
 import io.viewq.service.holders.HolderWaits;
 import io.viewq.state.validation.ValidRequest;
-import io.viewq.storage.LeftOutEvents;
 import io.viewq.storage.NodeDisk;
 import io.viewq.storage.log.SharedLog;
 import java.util.ArrayList;
@@ -285,9 +284,9 @@ public final class Host {
     return node.storage().tasksSetAside();
   }
 
-  /** See {@link NodeDisk#leftOutEvents}. */
-  public CompletableFuture<LeftOutEvents> leftOutEvents(String path) {
-    return node.storage().leftOutEvents(path);
+  /** See {@link NodeDisk#readTasksSetAside}. */
+  public CompletableFuture<byte[]> readTasksSetAside(String path, int mostBytes) {
+    return node.storage().readTasksSetAside(path, mostBytes);
   }
 
   /** See {@link BackupLoans#ask}. Anything but a split's child on a known node is passed over. */

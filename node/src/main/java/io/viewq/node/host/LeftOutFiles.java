@@ -2,19 +2,15 @@ package io.viewq.node.host;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.viewq.api.backend.LeftOutEvents;
 import io.viewq.api.http.GapPages;
-import io.viewq.protocol.wire.Configure;
 import io.viewq.rows.Store;
 import io.viewq.state.LeftOutEntries;
-import io.viewq.storage.LeftOutEvents;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.time.Instant;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Consumer;
-import tools.jackson.databind.json.JsonMapper;
-import tools.jackson.databind.node.ObjectNode;
 
 /**
  * Writes down, among the files of tasks in {@code set-aside/}, what a recovery leaves out: the
@@ -43,7 +39,7 @@ record LeftOutFiles(HostContext node, int group) {
         leftOut,
         LeftOutEvents.KIND,
         out -> {
-          leftOut.settings().forEach(it -> out.accept(line(jsonOf(it).toString())));
+          leftOut.settings().forEach(it -> out.accept(line(LeftOutEvents.jsonOf(it))));
           leftOut.forEachEvent(it -> out.accept(line(GapPages.jsonOf(it))));
         });
   }
@@ -59,22 +55,5 @@ record LeftOutFiles(HostContext node, int group) {
 
   private static byte[] line(String json) {
     return (json + "\n").getBytes(UTF_8);
-  }
-
-  /** It has the shape of an event, and of the settings those that decide what may run. */
-  private static ObjectNode jsonOf(LeftOutEntries.Setting setting) {
-    Configure change = setting.change();
-    ObjectNode line = JsonMapper.shared().createObjectNode().put("zone", setting.zone());
-    if (change.hasLock()) {
-      line.put("lock", change.getLock()).put("capacity", change.getCapacity());
-    } else {
-      line.put("queue", change.getQueue());
-    }
-    if (change.hasPaused()) {
-      line.put("paused", change.getPaused());
-    }
-    return line.put("event", "configured")
-        .put("at", Instant.ofEpochMilli(setting.atMillis()).toString())
-        .put("position", setting.position());
   }
 }

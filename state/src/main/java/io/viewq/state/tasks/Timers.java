@@ -51,7 +51,8 @@ final class Timers {
     long graceMillis =
         Math.min(
             Math.max(
-                dueMillisOf(tables.leases().firstGraceEnd()), tables.ledger().gracesHeldUntilMillis),
+                dueMillisOf(tables.leases().firstGraceEnd()),
+                tables.ledger().gracesHeldUntilMillis),
             tables.held().fresh.firstDueMillis());
     long leaseMillis =
         Math.min(graceMillis, Math.max(firstLeaseMillis(), tables.ledger().leasesHeldUntilMillis));
@@ -107,16 +108,16 @@ final class Timers {
           });
     }
     if (leasesDueByMillis >= tables.ledger().gracesHeldUntilMillis) {
-    answerAlarms(
-        leases::firstGraceEnd,
-        leasesDueByMillis,
-        queue -> {
-          if (tables.ledger().quarantine.covers(queue.zone.text())) {
-            leases.suspend(queue);
-          } else {
-            requeueOrPostpone(queue, leasesDueByMillis, nowMillis);
-          }
-        });
+      answerAlarms(
+          leases::firstGraceEnd,
+          leasesDueByMillis,
+          queue -> {
+            if (tables.ledger().quarantine.covers(queue.zone.text())) {
+              leases.suspend(queue);
+            } else {
+              requeueOrPostpone(queue, leasesDueByMillis, nowMillis);
+            }
+          });
     }
     for (int i = 0; i < CLAIMS_SWEPT_PER_RUN; i++) {
       tables.held().fresh.sweep(nowMillis);
