@@ -73,8 +73,7 @@ public final class Editor {
           case MapChange.Reorder report -> reorder(map, report);
           case MapChange.Started(var node) -> start(map, node);
           case MapChange.Moved(int group, Lineup lineup) -> record(map, group, lineup);
-          case MapChange.Grant request ->
-              edit(map, request.group(), group -> EraGrant.record(group, map.level(), request));
+          case MapChange.Grant request -> grant(map, request);
           case MapChange.Stalled(int group, long wish) -> callOff(map, group, wish);
           case MapChange.Ceded report -> recordCession(map, report);
         };
@@ -312,12 +311,20 @@ public final class Editor {
         .orElse(map);
   }
 
+  private static Topology grant(Topology map, MapChange.Grant request) {
+    if (Fences.isOfOldSide(map, request.group(), request.replaces())) {
+      throw new ConfigException("the group has been promoted elsewhere");
+    }
+    return edit(map, request.group(), group -> EraGrant.record(group, map.level(), request));
+  }
+
   private static Topology record(Topology map, int group, Lineup lineup) {
     return edit(
         map,
         group,
         placement ->
             UnfoundedGroups.isByFormerFounders(placement, lineup)
+                    || Fences.isOfOldSide(map, group, lineup.era())
                 ? placement
                 : placement.recording(lineup));
   }

@@ -155,6 +155,11 @@ public record Fence(
         : this;
   }
 
+  /** Returns it as it stands once old nodes have served again. */
+  Fence reopened() {
+    return new Fence(version, place, keepsData, State.UNFENCED, groups, List.of());
+  }
+
   Fence withoutData() {
     return new Fence(version, place, /* keepsData= */ false, state, groups, witnesses);
   }

@@ -100,6 +100,20 @@ public final class Fences {
                     || (map.group(child).owesEra() && map.replicasOf(child).contains(node)));
   }
 
+  /**
+   * Whether a lineup of that era is the old side's, though it is above the map's. It then comes
+   * from a recovery by a directory that had {@linkplain ForgottenFences forgotten} the promotion.
+   */
+  static boolean isOfOldSide(Topology map, int group, long era) {
+    return map.sites().stream()
+        .flatMap(site -> keeping(site, group))
+        .anyMatch(
+            old ->
+                old.formerEra() <= era
+                    && era < old.era()
+                    && era > map.group(group).assignment().lineup().era());
+  }
+
   /** Returns what the site's promotions have left of the group, oldest first. */
   static Stream<Fence.Group> keeping(Site site, int group) {
     return site.fences().stream().filter(Fence::keepsData).flatMap(it -> it.group(group).stream());

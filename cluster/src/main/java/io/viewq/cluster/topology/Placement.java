@@ -174,7 +174,12 @@ public record Placement(
         Math.max(leastEra, era + ERAS_AHEAD_OF_OLD_SIDE));
   }
 
-  Placement withGrant(EraGrant newGrant) {
+  /** Returns it with the duty to begin an era far above those of an old side. */
+  Placement aheadOfOldSide(long era) {
+    return outranking(era + ERAS_AHEAD_OF_OLD_SIDE);
+  }
+
+  Placement withGrant(@Nullable EraGrant newGrant) {
     return new Placement(assignment, target, founded, newGrant, secondOwners, leastEra);
   }
 

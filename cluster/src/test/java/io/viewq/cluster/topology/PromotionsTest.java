@@ -235,6 +235,31 @@ class PromotionsTest {
   }
 
   @Test
+  void aForgottenPromotionOutranksARecoveryAtTheOldSideButNotAReturnThere() {
+    Topology before = cluster.make(new MapChange.Rebalance()).map;
+    cluster.make(promote("h"));
+    List.of(2, 3).forEach(group -> recover(group, DATE));
+    Topology promoted = cluster.make(new MapChange.VouchForFence("a", cluster.map.version())).map;
+    cluster.make(new MapChange.DiscardOldData("a", fence().version()));
+    Topology home = cluster.make(new MapChange.SwitchSite("a", "a")).settle().map;
+    cluster.map = before;
+    recover(2, DATE + 60);
+    Lineup recovered = cluster.map.group(2).assignment().lineup();
+
+    cluster.map = new Adoption(cluster.map, promoted).adopted();
+    cluster.make(new MapChange.Moved(2, recovered));
+
+    assertThat(cluster.map.replicasOf(2)).hasSameElementsAs(keepers);
+    assertThat(cluster.map.group(2).leastEra()).isGreaterThan(DATE + 3_660);
+    assertThat(fence().state()).isEqualTo(Fence.State.UNFENCED);
+    assertThat(fence().group(2).orElseThrow().keptTo()).isZero();
+    assertRefused(new MapChange.Grant(2, DATE + 60, new EraGrant(2 * DATE, 1)), "promoted");
+    cluster.make(new MapChange.Grant(2, DATE, new EraGrant(2 * DATE, 2)));
+    assertThat(new Adoption(cluster.map, promoted).isDue()).isFalse();
+    assertThat(new Adoption(home, promoted).isDue()).isFalse();
+  }
+
+  @Test
   void aPromotionThatIsTakenBackRedirectsTheChildOfAnUndecidedSplit() {
     Topology before = cluster.make(new MapChange.MoveZones(List.of("b-dock"), "a")).map;
     int child = before.splits().getFirst().child();

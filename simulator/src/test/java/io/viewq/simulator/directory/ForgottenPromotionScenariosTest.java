@@ -7,13 +7,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.viewq.cluster.topology.Fence;
 import io.viewq.cluster.topology.Fences;
+import io.viewq.cluster.topology.ForgottenPage;
 import io.viewq.cluster.topology.MapChange;
+import io.viewq.cluster.topology.Placement;
 import io.viewq.cluster.topology.Standbys;
 import io.viewq.group.NodeId;
 import io.viewq.simulator.cluster.Node;
 import io.viewq.simulator.core.Trace;
 import io.viewq.simulator.core.World;
 import io.viewq.simulator.directory.DirectoryStory.OldCopies;
+import io.viewq.simulator.directory.TwoErasChecker.Enqueued;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -49,6 +52,36 @@ final class ForgottenPromotionScenariosTest {
         "it has moved", PATIENCE_MILLIS, () -> !operator.map().replicasOf(group).contains(keeper));
 
     forgetAndRequireBack(fence);
+  }
+
+  @Test
+  void whatTheHostHasConfirmedOutlastsARecoveryOfTheOldSideFromEmptyDisks() {
+    Fence fence = promote();
+
+    List<Enqueued> atHost = forgetAndRecoverOldSide(fence);
+    story.story.reunite();
+
+    requireBack(fence, atHost);
+  }
+
+  @Test
+  void soItDoesWithAZoneThatTheHostHasSplitOffOnceThatIsAdopted() {
+    Fence fence = promote();
+    story.vouch();
+    assertThat(operator.move(ZONE, "") && operator.awaitSettled(PATIENCE_MILLIS)).isTrue();
+
+    List<Enqueued> atHost = forgetAndRecoverOldSide(fence);
+    story.story.reunite();
+    assertThat(Fences.of(operator.map(), SITE)).isEmpty();
+    operator.adopt(
+        operator.forgotten().values().stream()
+            .filter(ForgottenPage::fenced)
+            .findFirst()
+            .orElseThrow()
+            .histories()
+            .getFirst());
+
+    requireBack(fence, atHost);
   }
 
   @Test
@@ -119,6 +152,54 @@ final class ForgottenPromotionScenariosTest {
     Fence fence = story.promote(HOST).orElseThrow();
     story.recover(fence);
     return fence;
+  }
+
+  /** Returns each zone's last enqueue at the host, which is still cut off. */
+  private List<Enqueued> forgetAndRecoverOldSide(Fence fence) {
+    story.vouch();
+    story.resume();
+    machines.runFor(3_000);
+    List<Enqueued> atHost =
+        story.story.zones().stream()
+            .flatMap(
+                zone ->
+                    story
+                        .enqueuedIn(zone, it -> it.era() > fence.groups().getFirst().era())
+                        .reversed()
+                        .stream()
+                        .limit(1))
+            .toList();
+    assertThat(atHost).isNotEmpty();
+    story.story.forget(before, Set.of());
+    var _ = story.story.owners.suspend();
+    machines.reunite();
+    machines.cutOff(story.machinesAt(HOST));
+    old.forEach(Node::wipe);
+    old.forEach(Node::start);
+    machines.runFor(5_000);
+    fence.groups().forEach(it -> assertThat(operator.recoverGroup(it.group())).isTrue());
+    return atHost;
+  }
+
+  private void requireBack(Fence fence, List<Enqueued> atHost) {
+    machines.await(
+        "the host begins another era",
+        PATIENCE_MILLIS,
+        () ->
+            Fences.keepsOldData(operator.map(), SITE)
+                && operator.map().groups().stream().noneMatch(Placement::owesEra));
+    story.awaitConfirmed(fence);
+    story.requireKept(atHost);
+    assertThat(old)
+        .allMatch(
+            it ->
+                it.running()
+                    .orElseThrow()
+                    .host()
+                    .copies()
+                    .copy(fence.groups().getFirst().group())
+                    .copy()
+                    .isFenced());
   }
 
   private void forgetAndRequireBack(Fence fence) {
