@@ -20,7 +20,8 @@ class StandbySiteTest(ScriptedTest):
 
     def open(self, client: viewq.Client) -> viewq.Session:
         self.play(dataclasses.replace(OPENED, headers="Viewq-Map: c:1\r\n"))
-        return self.enterContext(client).zone("z").open_session("w")
+        self.zone = self.enterContext(client).zone("z")
+        return self.zone.open_session("w")
 
     def session_that_knows_the_standby(self, timeout_s: float) -> viewq.Session:
         self.place_zone("c:1", at=0, standby=1)
@@ -54,6 +55,12 @@ class StandbySiteTest(ScriptedTest):
 
         self.assertRaises(viewq.OutcomeUnknownError, session.cancel, "a")
         self.assertEqual({each.port for each in seen}, {self.ports[0]})
+
+    def test_a_token_that_the_standby_refuses_is_why_a_call_times_out(self) -> None:
+        self.session_that_knows_the_standby(timeout_s=3)
+        self.script.placement = refusal(401, "unauthenticated")
+
+        self.assertRaises(viewq.AccessError, self.zone.task, "a")
 
     def test_a_new_client_finds_it_through_the_nodes_that_it_was_given(self) -> None:
         self.script.fixed[self.ports[0]] = LOST

@@ -44,6 +44,10 @@ class AccessError(ViewqError):
     """
 
 
+class DistrustError(AccessError):
+    """It is the nodes' certificates or cluster that do not fit, so no node has judged the token."""
+
+
 class NoAnswerError(ViewqError):
     """The timeout passed, or the client was closed during the call."""
 

@@ -14,7 +14,7 @@ from viewq.answer import NO_MAP, Answer, MapVersion
 from viewq.attempt import PING, Attempt
 from viewq.credentials import Credentials
 from viewq.doubts import Doubts, verdict_of
-from viewq.errors import AccessError, NoAnswerError, SessionEndedError, ViewqError
+from viewq.errors import DistrustError, NoAnswerError, SessionEndedError, ViewqError
 from viewq.fate import Fate
 from viewq.nodes import MAX_HEDGE_S, PROBE_INTERVAL_S, Nodes
 from viewq.progress import BLOCK_BYTES
@@ -105,6 +105,7 @@ class Exchange:
         self._ended.put(None)
 
     def _await_result(self) -> Answer:
+        began = time.monotonic()
         while (now := time.monotonic()) < self._deadline:
             if self._refusal is None and now >= self._next_step():
                 self._act(now)
@@ -121,7 +122,9 @@ class Exchange:
                 self._copies and self._fate.depends_on_other_copies(refusal)
             ):
                 break
-        raise self._refusal or NoAnswerError("no_answer", f"The timeout passed. {self._trouble}")
+        at_standby = self._standby_site.refusal_since(began) if self._standby_site else None
+        timeout = NoAnswerError("no_answer", f"The timeout passed. {self._trouble}")
+        raise self._refusal or at_standby or timeout
 
     def _next_step(self) -> float:
         """A copy that cannot connect loads no node, so the next need not wait ever longer."""
@@ -337,7 +340,7 @@ class Exchange:
             self._hedge_s = _RETURN_S
         if self._rota.is_hopeless and not self._copies:
             distrust = "Most nodes fail TLS, or are another cluster's. Check the settings. "
-            raise AccessError("unauthenticated", distrust + self._trouble)
+            raise DistrustError("unauthenticated", distrust + self._trouble)
         if answer and answer.status in _SLOW_DOWN:
             pause_s = max(pause_s, answer.retry_after_s or MAX_BACKOFF_S)
             self._slow_downs += 1

@@ -1,13 +1,12 @@
 """Finds a site that has been promoted elsewhere, while none of its own nodes serves."""
 
-import contextlib
 import math
 import random
 import time
 from collections.abc import Callable, Sequence
 
 from viewq import background
-from viewq.errors import ViewqError
+from viewq.errors import AccessError, DistrustError, ViewqError
 
 _FIRST_S = (2.0, 10.0)
 _INTERVAL_S = (30.0, 60.0)
@@ -26,6 +25,7 @@ class StandbySite:
         self._ask = ask
         self._due = math.inf
         self._is_refused = False
+        self._token_refusal = (-math.inf, "")
         self.learned: list[str] = []
 
     def note_answer(self, status: int, *, is_ping: bool) -> None:
@@ -43,6 +43,15 @@ class StandbySite:
             self._due = now + random.uniform(*_INTERVAL_S)
             background.start(lambda: self._try(nodes))
 
+    def refusal_since(self, began: float) -> AccessError | None:
+        """Without the map a call can never follow the site, and no node there can say why."""
+        asked_at, message = self._token_refusal
+        return AccessError("unauthenticated", message) if asked_at >= began else None
+
     def _try(self, nodes: list[str]) -> None:
-        with contextlib.suppress(ViewqError):  # The uplink may be down too.
+        asked_at = time.monotonic()
+        try:
             self._ask(nodes)
+        except ViewqError as error:  # The uplink may be down too.
+            if error.code == "unauthenticated" and not isinstance(error, DistrustError):
+                self._token_refusal = (asked_at, error.message)

@@ -1,5 +1,6 @@
 package io.viewq.client;
 
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.viewq.client.FakeNode.Received;
@@ -49,6 +50,23 @@ class StandbySiteTest extends ScriptedTest {
     cluster.promoteAt(4);
 
     assertThat(session.cancel("t").run()).isNotNull();
+  }
+
+  @Test
+  void aTokenThatTheStandbyRefusesIsWhyACallMissesItsDeadline() {
+    Call<?> read = open(cluster.client().clusterId("c").minHedgeDelay(HEDGE)).zone().queues();
+    List.of(1, 2, 3).forEach(node -> cluster.node(node).kill());
+    cluster.promoteAt(4);
+    cluster.refusesTokens = true;
+
+    // Like a worker, it asks again and again. The standby is asked within ten seconds.
+    Throwable failure;
+    int tries = 0;
+    do {
+      failure = catchThrowable(read.deadline(Duration.ofSeconds(2))::run);
+    } while (failure instanceof NoAnswerException && ++tries < 25);
+
+    assertThat(failure).isInstanceOf(AccessException.class);
   }
 
   @Test

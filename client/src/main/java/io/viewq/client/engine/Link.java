@@ -94,6 +94,7 @@ final class Link implements Connection.Listener {
   // The latest exchange when the present connection was opened, and when the last rejected one was.
   private long exchangeAtOpening;
   private long exchangeAtRejectedOpening;
+  private boolean isTokenRefused;
   private boolean isTokenRevoked;
   private boolean greeted;
   private boolean leaving;
@@ -271,6 +272,11 @@ final class Link implements Connection.Listener {
   /** Whether it has been rejected with a token that was fetched after that exchange had begun. */
   boolean wasRejectedDuring(Exchange exchange) {
     return rejections() > 0 && exchangeAtRejectedOpening >= exchange.number();
+  }
+
+  /** Whether the last rejection was the node's word on the token, and not a failure of TLS. */
+  boolean isTokenRefused() {
+    return isTokenRefused;
   }
 
   /** Whether the last rejection said so. */
@@ -596,6 +602,7 @@ final class Link implements Connection.Listener {
       } else {
         wasReached = true;
         reject(cause);
+        isTokenRefused = true;
         isTokenRevoked = refusal.getFailure().getCause() == FailureCause.TOKEN_REVOKED;
       }
     }
@@ -614,6 +621,7 @@ final class Link implements Connection.Listener {
   private void reject(String cause) {
     if (connection != null) {
       exchangeAtRejectedOpening = exchangeAtOpening;
+      isTokenRefused = false;
       isTokenRevoked = false;
       setbacks.onRejection(cause, connection);
       connection.shunAddress();

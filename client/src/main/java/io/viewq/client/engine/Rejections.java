@@ -20,9 +20,11 @@ final class Rejections {
   private final List<Link> all;
   private final List<Link> voters;
   private final List<Link> rejected;
+  private final StandbySite standbySite;
 
   /** Learned addresses that lead nowhere or astray have no say, or they would outvote a tunnel. */
-  Rejections(List<Link> replicas, List<Link> seeds, List<Link> all) {
+  Rejections(List<Link> replicas, List<Link> seeds, List<Link> all, StandbySite standbySite) {
+    this.standbySite = standbySite;
     this.all = all;
     Stream<Link> nodes =
         replicas.stream().anyMatch(link -> link.wasReached() && !link.isForeign())
@@ -48,11 +50,12 @@ final class Rejections {
 
   /**
    * Returns why a call has missed its deadline, if most nodes say so and none has let it in. One
-   * node's word on a revocation is enough, since no other could know better.
+   * node's word on a revocation is enough, since no other could know better. So is the standby's.
    */
   @Nullable String explaining(Exchange call) {
-    if (all.stream().anyMatch(Link::isEstablished)) {
-      return null;
+    String atStandby = standbySite.tokenRefusalDuring(call);
+    if (atStandby != null || all.stream().anyMatch(Link::isEstablished)) {
+      return atStandby;
     }
     boolean areMostRefusing =
         2 * voters.stream().filter(link -> link.rejections() > 0).count() > voters.size();

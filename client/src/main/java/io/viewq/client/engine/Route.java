@@ -295,7 +295,7 @@ final class Route {
   }
 
   Rejections rejections() {
-    return new Rejections(replicas, seeds, replicasAndSeeds().collect(Collectors.toList()));
+    return new Rejections(replicas, seeds, replicasAndSeeds().collect(Collectors.toList()), standbySite);
   }
 
   void avoid(Link link) {

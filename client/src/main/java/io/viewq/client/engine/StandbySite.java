@@ -47,6 +47,15 @@ final class StandbySite {
     }
   }
 
+  /** Without the map a call can never follow the site, and no node there can say why. */
+  @Nullable String tokenRefusalDuring(Exchange call) {
+    return nodes.stream()
+        .filter(link -> link.wasRejectedDuring(call) && link.isTokenRefused())
+        .findFirst()
+        .map(Link::lastFailure)
+        .orElse(null);
+  }
+
   void onServed() {
     asked = null;
     dueAt = EventLoop.NEVER;
