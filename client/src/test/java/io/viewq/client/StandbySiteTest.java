@@ -1,7 +1,7 @@
 package io.viewq.client;
 
-import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.viewq.client.FakeNode.Received;
 import io.viewq.protocol.wire.ErrorCode;

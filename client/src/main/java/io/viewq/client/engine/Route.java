@@ -295,7 +295,8 @@ final class Route {
   }
 
   Rejections rejections() {
-    return new Rejections(replicas, seeds, replicasAndSeeds().collect(Collectors.toList()), standbySite);
+    return new Rejections(
+        replicas, seeds, replicasAndSeeds().collect(Collectors.toList()), standbySite);
   }
 
   void avoid(Link link) {
