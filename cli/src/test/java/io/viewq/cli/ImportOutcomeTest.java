@@ -9,6 +9,7 @@ import io.viewq.admin.ExitCode;
 import io.viewq.admin.text.Json;
 import io.viewq.cli.CommandTest.Outcome;
 import io.viewq.client.ViewqClient;
+import io.viewq.protocol.testing.KnownIssue;
 import io.viewq.protocol.wire.Enqueue;
 import io.viewq.protocol.wire.Label;
 import io.viewq.protocol.wire.NewTask;
@@ -230,6 +231,33 @@ class ImportOutcomeTest {
     assertThat(succeed(loadAsItSays(options, file)).out())
         .contains("2 tasks were added. 1 task was there already");
     assertThat(succeed(loadAsItSays(options, file)).out()).contains("3 tasks were there already");
+  }
+
+  @Test
+  void rowsThatWaitForADeadStepWhichTheirOrderHasGainedAreNamed() throws IOException {
+    String order = "id,after\npack-1,pick-1\nship-1,pack-1\n";
+    succeed(cluster.viewq("enqueue repicked slow 1 --id pick-1"));
+    succeed(load("repicked", "id\nrepick-1\n"));
+    succeed(load("repicked", order));
+    succeed(cluster.viewq("update repicked pack-1 --add-after repick-1"));
+    succeed(load("repicked", order));
+
+    succeed(cluster.viewq("requeue repicked repick-1 " + claim("repicked") + " --dead"));
+
+    assertRefused(
+        load("repicked", order), "line 2: The task 'pack-1'", "'repick-1'", "line 3: The task 'ship-1'");
+  }
+
+  @Test
+  @KnownIssue("`after` binds a step to whichever task has the id, even one that the request conflicts with")
+  void aNewStepGoesAheadIfOtherWorkHasTheIdOfTheRowThatItWaitsFor() throws IOException {
+    succeed(load("taken", "id,bin\npick-1,A\n"));
+    succeed(cluster.viewq("complete taken pick-1 " + claim("taken")));
+
+    assertRefused(load("taken", "id,after,bin\npick-1,,C\npack-9,pick-1,C\n"), "differs");
+
+    // It should be left out, since nothing was picked from that bin.
+    assertThat(succeed(cluster.viewq("task taken pack-9")).out()).contains("ready");
   }
 
   @Test

@@ -872,6 +872,14 @@ class ImportReadingTest extends CommandTest {
   }
 
   @Test
+  void norDoesASecondColumnWithAMappedLocksHeading() throws IOException {
+    String table = "id,pallet,pallet\no1,p1,p2\n";
+
+    assertRefused(check(table, "--map=pallet=locks"), "looks like a second lock");
+    assertThat(check(table, "--map=2=locks", "--map=3=locks").out()).contains("With a lock: 1");
+  }
+
+  @Test
   void aRowKeepsItsMadeUpIdHoweverItsPayloadIsSaved() throws IOException {
     String lines =
         """

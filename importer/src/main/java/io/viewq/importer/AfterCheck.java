@@ -105,6 +105,7 @@ public final class AfterCheck {
 
   /** Once all rows are in, counts those that a stalled task has blocked or cancelled. */
   public void findStalled(TaskReader reader, Tally tally) throws IOException, InterruptedException {
+    new AddedSteps(reader, tally, this::noteStalled).countStalled(spool, ids);
     if (awaited.hasAny(Standing.STALLED) || awaited.hasAny(Standing.CALLED_OFF)) {
       spool.forEachRow(
           (to, row) ->

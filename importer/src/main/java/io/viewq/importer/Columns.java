@@ -244,10 +244,9 @@ final class Columns {
             doubts.add(
                 "`%s` looks like a second `after`: if it is, put a row's ids in one cell, as [\"a\", \"b\"]."
                     .formatted(name));
-          } else if ((taskFields.containsKey(Field.LOCK) || !lockColumns.isEmpty())
-              && Field.resembledBy(name).contains(Field.LOCK)) {
+          } else if (mayBeFurtherLock(name)) {
             doubts.add(
-                "`%s` looks like a second lock: if it is, give it and each other lock's column to --map 'COLUMN=locks'."
+                "`%s` looks like a second lock: if it is, give it and each other lock's column to --map 'COLUMN=locks', by heading or number."
                     .formatted(name));
           } else if (!fields.isEmpty()) {
             // A lock's or a zone's ID is that lock or zone.
@@ -269,6 +268,14 @@ final class Columns {
           String.join(" ", doubts)
               + " Otherwise give the column to --keep, for the payload, or to --ignore.");
     }
+  }
+
+  private boolean mayBeFurtherLock(String heading) {
+    return Stream.concat(Stream.ofNullable(taskFields.get(Field.LOCK)), lockColumns.stream())
+        .anyMatch(
+            lock ->
+                header.get(lock).equalsIgnoreCase(heading)
+                    || Field.resembledBy(heading).contains(Field.LOCK));
   }
 
   private void requireNamed(Field field, String byDefault) {

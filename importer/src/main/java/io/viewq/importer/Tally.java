@@ -7,6 +7,7 @@ import io.viewq.protocol.wire.EnqueuedTask;
 import io.viewq.protocol.wire.TaskInfo;
 import io.viewq.protocol.wire.TaskState;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -58,13 +59,14 @@ public final class Tally {
   private final List<Held> held = new ArrayList<>();
   private final Map<TaskState, Long> existingByState = new EnumMap<>(TaskState.class);
   private final TreeSet<LeftOut> leftOut = new TreeSet<>(comparingLong(LeftOut::line));
+  private final BitSet blockedRepeatLines = new BitSet();
+  private final BitSet stalledLines = new BitSet();
   private long created;
   private long existing;
   private long firstExistingLine = Long.MAX_VALUE;
   private long cancelled;
   private long conflicting;
   private long cancelRequested;
-  private long stalled;
 
   Tally(StallListener onStalled) {
     this.onStalled = onStalled;
@@ -101,8 +103,16 @@ public final class Tally {
   }
 
   synchronized void addStalled(String zone, long line, TaskInfo task, String after) {
-    stalled++;
+    stalledLines.set(Math.toIntExact(line));
     list(new LeftOut(line, zone, task.getId(), Terminal.word(task.getState()), false, after));
+  }
+
+  synchronized boolean hasBlockedRepeats() {
+    return !blockedRepeatLines.isEmpty();
+  }
+
+  synchronized boolean isBlockedRepeat(long line) {
+    return blockedRepeatLines.get(Math.toIntExact(line));
   }
 
   /** Returns how many rows have their task in the cluster. */
@@ -124,7 +134,7 @@ public final class Tally {
         cancelled,
         conflicting,
         cancelRequested,
-        stalled,
+        stalledLines.cardinality(),
         List.copyOf(leftOut));
   }
 
@@ -136,6 +146,8 @@ public final class Tally {
       listAsStalling(line, zone, id, state);
     } else if (state == TaskState.CLAIMED || state == TaskState.OVERDUE) {
       held.add(new Held(line, zone, id));
+    } else if (state == TaskState.BLOCKED) {
+      blockedRepeatLines.set(Math.toIntExact(line));
     }
   }
 
