@@ -11,7 +11,7 @@ import java.util.function.Consumer;
  * One request that the checkers do not see. It goes to one node after another until it has a final
  * answer.
  */
-final class Retrying {
+public final class Retrying {
   private static final int RETRY_MILLIS = 400;
 
   private final Clients clients;
@@ -35,7 +35,10 @@ final class Retrying {
 
   /** Asks any node, which may never answer. */
   static void sendOneCopy(Clients clients, Request request, Consumer<Reply> then) {
-    Node node = clients.dice.pick(clients.cluster.nodes());
+    sendOneCopy(clients, clients.dice.pick(clients.cluster.nodes()), request, then);
+  }
+
+  public static void sendOneCopy(Clients clients, Node node, Request request, Consumer<Reply> then) {
     int group = clients.cluster.registry().groupOf(request.getZone());
     node.onClientThread(() -> node.submit(group, Clients.validate(request), new Staying(then)));
   }

@@ -16,6 +16,14 @@ import io.viewq.simulator.clients.Queues;
 import io.viewq.simulator.cluster.Interception;
 import io.viewq.simulator.cluster.Setup;
 import io.viewq.simulator.observe.Operation;
+import io.viewq.protocol.wire.NewTask;
+import io.viewq.protocol.wire.Enqueue;
+import io.viewq.protocol.wire.Write;
+import io.viewq.protocol.wire.Request;
+import com.google.protobuf.ByteString;
+import java.util.List;
+import java.util.ArrayList;
+import io.viewq.simulator.clients.Retrying;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
@@ -53,6 +61,21 @@ final class RelayScenariosTest extends DeviceStory {
     assertThat(copy.awaitError()).isEqualTo(ErrorCode.OUTCOME_UNKNOWN);
     story.finish();
     assertThat(story.stateOf("x", D)).isEqualTo(TaskState.READY);
+  }
+
+  @Test
+  void afterALostCopyOfAnEnqueueWithoutASessionAMissingStepIsNotFinal() {
+    enqueue(D, "opens the link");
+    story.partition(A);
+    NewTask.Builder pack = NewTask.newBuilder().setId("pack").setPayload(ByteString.copyFromUtf8("0")).addAfter("pick");
+    Write.Builder write = Write.newBuilder().setEnqueue(Enqueue.newBuilder().setQueue("pack").addTasks(pack));
+    List<Reply> replies = new ArrayList<>();
+
+    Retrying.sendOneCopy(story.clients(), story.node(D), Request.newBuilder().setZone("webhook").setWrite(write).build(), replies::add);
+    story.runUntil("it is answered", () -> !replies.isEmpty());
+
+    assertThat(replies.getFirst().getFailure().getCode()).isEqualTo(ErrorCode.OUTCOME_UNKNOWN);
+    story.finish();
   }
 
   @Test
