@@ -245,11 +245,15 @@ class ImportOutcomeTest {
     succeed(cluster.viewq("requeue repicked repick-1 " + claim("repicked") + " --dead"));
 
     assertRefused(
-        load("repicked", order), "line 2: The task 'pack-1'", "'repick-1'", "line 3: The task 'ship-1'");
+        load("repicked", order),
+        "line 2: The task 'pack-1'",
+        "'repick-1'",
+        "line 3: The task 'ship-1'");
   }
 
   @Test
-  @KnownIssue("`after` binds a step to whichever task has the id, even one that the request conflicts with")
+  @KnownIssue(
+      "`after` binds a step to whichever task has the id, even one that the request conflicts with")
   void aNewStepGoesAheadIfOtherWorkHasTheIdOfTheRowThatItWaitsFor() throws IOException {
     succeed(load("taken", "id,bin\npick-1,A\n"));
     succeed(cluster.viewq("complete taken pick-1 " + claim("taken")));

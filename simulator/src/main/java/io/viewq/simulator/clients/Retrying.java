@@ -38,7 +38,8 @@ public final class Retrying {
     sendOneCopy(clients, clients.dice.pick(clients.cluster.nodes()), request, then);
   }
 
-  public static void sendOneCopy(Clients clients, Node node, Request request, Consumer<Reply> then) {
+  public static void sendOneCopy(
+      Clients clients, Node node, Request request, Consumer<Reply> then) {
     int group = clients.cluster.registry().groupOf(request.getZone());
     node.onClientThread(() -> node.submit(group, Clients.validate(request), new Staying(then)));
   }

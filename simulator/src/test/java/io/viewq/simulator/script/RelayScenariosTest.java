@@ -9,22 +9,22 @@ import static io.viewq.simulator.script.Scenario.E;
 import static io.viewq.simulator.script.Scenario.F;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
+import io.viewq.protocol.wire.Enqueue;
 import io.viewq.protocol.wire.ErrorCode;
+import io.viewq.protocol.wire.NewTask;
 import io.viewq.protocol.wire.Reply;
+import io.viewq.protocol.wire.Request;
 import io.viewq.protocol.wire.TaskState;
+import io.viewq.protocol.wire.Write;
 import io.viewq.simulator.clients.Queues;
+import io.viewq.simulator.clients.Retrying;
 import io.viewq.simulator.cluster.Interception;
 import io.viewq.simulator.cluster.Setup;
 import io.viewq.simulator.observe.Operation;
-import io.viewq.protocol.wire.NewTask;
-import io.viewq.protocol.wire.Enqueue;
-import io.viewq.protocol.wire.Write;
-import io.viewq.protocol.wire.Request;
-import com.google.protobuf.ByteString;
-import java.util.List;
-import java.util.ArrayList;
-import io.viewq.simulator.clients.Retrying;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** Requests that a node passes on. {@code A} to {@code C} have the group, and the rest nothing. */
@@ -67,11 +67,20 @@ final class RelayScenariosTest extends DeviceStory {
   void afterALostCopyOfAnEnqueueWithoutASessionAMissingStepIsNotFinal() {
     enqueue(D, "opens the link");
     story.partition(A);
-    NewTask.Builder pack = NewTask.newBuilder().setId("pack").setPayload(ByteString.copyFromUtf8("0")).addAfter("pick");
-    Write.Builder write = Write.newBuilder().setEnqueue(Enqueue.newBuilder().setQueue("pack").addTasks(pack));
+    NewTask.Builder pack =
+        NewTask.newBuilder()
+            .setId("pack")
+            .setPayload(ByteString.copyFromUtf8("0"))
+            .addAfter("pick");
+    Write.Builder write =
+        Write.newBuilder().setEnqueue(Enqueue.newBuilder().setQueue("pack").addTasks(pack));
     List<Reply> replies = new ArrayList<>();
 
-    Retrying.sendOneCopy(story.clients(), story.node(D), Request.newBuilder().setZone("webhook").setWrite(write).build(), replies::add);
+    Retrying.sendOneCopy(
+        story.clients(),
+        story.node(D),
+        Request.newBuilder().setZone("webhook").setWrite(write).build(),
+        replies::add);
     story.runUntil("it is answered", () -> !replies.isEmpty());
 
     assertThat(replies.getFirst().getFailure().getCode()).isEqualTo(ErrorCode.OUTCOME_UNKNOWN);

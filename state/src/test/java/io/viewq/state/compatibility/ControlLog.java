@@ -84,6 +84,9 @@ final class ControlLog {
 
   Checkpoint nextEntry(int messages) {
     int mostMillis = dice.below(300) == 0 ? 100_000 : dice.oneOf(1, 1, 10, 10, 100);
+    if (version.isAtLeast(LogVersion.V8) && dice.chance(2)) {
+      mostMillis = 3_000; // A kept lock is looked at again after a second.
+    }
     return advance(messages, dice.below(mostMillis), checkpoint.views());
   }
 

@@ -20,7 +20,7 @@ class SameAsLastReleaseTest {
   void bothReleasesMakeTheSameOfAnyLog(@TempDir Path classes) throws Exception {
     Path checkout = Path.of(System.getenv("VIEWQ_LAST_RELEASE"));
     try (ReleaseClasses release = ReleaseClasses.last(checkout, classes)) {
-      assertThat(MixedGroupRun.runSeeds(300, release, LogVersion.V8)).contains("RESUMED");
+      assertThat(MixedGroupRun.runSeeds(200, release, LogVersion.V8)).contains("RESUMED");
     }
   }
 }

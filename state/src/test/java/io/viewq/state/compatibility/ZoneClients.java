@@ -2,6 +2,7 @@ package io.viewq.state.compatibility;
 
 import com.google.protobuf.MessageLite;
 import io.viewq.protocol.Limits;
+import io.viewq.protocol.wire.Cancel;
 import io.viewq.protocol.wire.Claim;
 import io.viewq.protocol.wire.ClaimedTask;
 import io.viewq.protocol.wire.Complete;
@@ -19,6 +20,7 @@ import io.viewq.protocol.wire.GetWorker;
 import io.viewq.protocol.wire.ListQueues;
 import io.viewq.protocol.wire.ListTasks;
 import io.viewq.protocol.wire.NewTask;
+import io.viewq.protocol.wire.OnCancelled;
 import io.viewq.protocol.wire.OpenSession;
 import io.viewq.protocol.wire.QueueSet;
 import io.viewq.protocol.wire.Reply;
@@ -39,6 +41,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** The workers of one zone. They draw requests from what replies and events have told them. */
 final class ZoneClients {
@@ -90,6 +93,8 @@ final class ZoneClients {
   private final List<Event> events = new ArrayList<>();
 
   private int percentWithoutSession;
+  private int percentStories;
+  private int stories;
 
   ZoneClients(String zone, Dice dice, EntryLimits limits, VerbTally tally) {
     this.tally = tally;
@@ -108,6 +113,7 @@ final class ZoneClients {
     dice.sometimes(75, commands::shareLocks);
     dice.sometimes(75, commands::changeOrders);
     percentWithoutSession = dice.oneOf(0, 30);
+    percentStories = dice.oneOf(0, 3, 10);
   }
 
   Request.Builder next() {
@@ -120,6 +126,8 @@ final class ZoneClients {
     }
     if (planned.isEmpty() && dice.chance(2)) {
       planToUnblockTasksOfHeldLocks();
+    } else if (planned.isEmpty() && percentStories > 0 && dice.chance(percentStories)) {
+      dice.oneOf(List.<Runnable>of(this::planToKeepALock, this::planToResendAnOrder)).run();
     }
     MessageLite.Builder command =
         !planned.isEmpty()
@@ -265,6 +273,41 @@ final class ZoneClients {
             .setTask(awaited.getId())
             .setToken(awaited.getToken())
             .setNext(Claim.newBuilder().addQueues(awaited.getQueue())));
+  }
+
+  /** An urgent task waits for a held pallet, so its aisle is kept from a routine one. */
+  private void planToKeepALock() {
+    String name = "keeping-" + stories++;
+    String pallet = name + "-pallet";
+    String aisle = name + "-aisle";
+    planned.add(enqueueOf(name, NewTask.newBuilder().setLock(pallet)));
+    planned.add(Claim.newBuilder().addQueues(name));
+    NewTask.Builder urgent = NewTask.newBuilder().addLocks(pallet).addLocks(aisle).setPriority(-1);
+    planned.add(enqueueOf(name, urgent, NewTask.newBuilder().setLock(aisle)));
+    planned.add(Claim.newBuilder().addQueues(name));
+    planned.add(Claim.newBuilder().addQueues(name));
+  }
+
+  /** One of its picks is cancelled meanwhile. */
+  private void planToResendAnOrder() {
+    String name = "order-" + stories++;
+    NewTask.Builder pack =
+        NewTask.newBuilder().setId(name).addAfter(name + "a").addAfter(name + "b");
+    Enqueue.Builder order =
+        enqueueOf(
+            name,
+            NewTask.newBuilder().setId(name + "a"),
+            NewTask.newBuilder().setId(name + "b"),
+            pack.setOnCancelled(dice.chance(70) ? OnCancelled.CONTINUE : OnCancelled.CANCEL));
+    planned.add(order.clone());
+    planned.add(Cancel.newBuilder().setTask(name + "a"));
+    planned.add(order.setReopenCancelled(dice.chance(70)));
+  }
+
+  private static Enqueue.Builder enqueueOf(String queue, NewTask.Builder... tasks) {
+    Enqueue.Builder enqueue = Enqueue.newBuilder().setQueue(queue);
+    Stream.of(tasks).forEach(enqueue::addTasks);
+    return enqueue;
   }
 
   private Request.Builder opening(Worker worker) {
