@@ -20,7 +20,7 @@ Conflicts went by a list of kinds of event, and the old node sent a task only fo
 
 ## Fix
 
-The old node sends each event's task, and `GapConflicts` compares the two sides. There are two more conflicts, `changed` and `finished`. A reply whose task is on the new side is not exported. A delayed task's line has the rest of its delay, a recalled task has a file of its own, and blocked tasks come after their earlier steps.
+The old node sends each event's task, and `GapConflicts` compares the two sides. The new conflicts are `changed`, `finished` and `settings`, which shows a queue's lost pause. A reply whose task is on the new side is not exported. A delayed task's line has the rest of its delay, a recalled task has a file of its own, and blocked tasks come after their earlier steps.
 
 The comparison is still shown beside events, one at a time. Listing each task once would need a set of all tasks in the gap, which a site that is cut off for a day can make larger than the command's heap.
 

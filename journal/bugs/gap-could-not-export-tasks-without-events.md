@@ -16,7 +16,7 @@ The other way round, a group that had only been quiet for that long before the g
 
 ## Fix
 
-If events may have expired, the old node also lists all its unfinished tasks (`UnfinishedPage`), and the command compares each with the new side. That costs one read at the host for each task of the backlog, and only then. Tasks that were finished in the expired span are still not listed, so the exit code stays 4.
+If events may have expired, the old node also lists all its unfinished tasks (`UnfinishedPage`), and the command compares each with the new side. That costs one read at the host for each task of the backlog, and only then. A task from before `COMPLETE-AT` that is unfinished only on the new side is listed as `ended`. Tasks that were both enqueued and finished in the expired span are still not listed, so the exit code stays 4.
 
 A task that the host has finished and forgotten looks missing too. Once a site is resumed, those from before `COMPLETE-AT` go to a file of their own.
 

@@ -16,6 +16,6 @@ A child without old disks was excused whenever the map gave it a parent in the s
 
 Each old disk says how many splits its state has applied, and `SplitLineage.sourceAmong` excuses a child only if an ancestor, as read, still owns its zones. A node of 0.5.0 does not say, and so excuses nothing.
 
-By reading, a repeated promotion that finds more groups waiting makes a second fence, and `gap` and the report listed only that one's groups. They now take all fences of the place.
+By reading, a repeated promotion that finds more groups waiting makes a second fence, and `gap` and the report listed only that one's groups. They now take all fences of the place. And a replica that keeps its seat may now leave its last entries out, so it no longer counts as a disk that was read.
 
 `GapTest.tasksAreFoundWithoutTheirEventsAndALostDiskOfAnOldSplitIsADoubt` shows the first.

@@ -1402,6 +1402,7 @@ paths:
                 tasks: { type: boolean, description: Whether to give each `task`. }
                 serving: { type: boolean, description: "Read the replica that serves, whose `fence` is 0, and no fenced one." }
                 unfinished_from: { type: string, description: "Read all unfinished tasks in place of events: empty, or the last page's `next_unfinished`." }
+                queues_from: { type: string, description: "Read its queues in place of events: empty, or the last page's `next_queues`." }
             example: { group: 57, after: 88123407 }
       responses:
         "200":
@@ -1417,6 +1418,8 @@ paths:
                   next: { type: integer, format: int64, description: 0 on the last page. }
                   whole: { type: boolean, description: False if some of the events may have expired. }
                   splits: { type: integer, format: int32, description: How many splits it and its ancestors have applied. }
+                  next_queues: { type: string, description: Empty on the last page. }
+                  queues: { type: array, items: { type: string }, description: "Each a `QueueInfo` of the native protocol, in Base64." }
                   next_unfinished: { type: string, description: Empty on the last page. }
                   unfinished:
                     type: array

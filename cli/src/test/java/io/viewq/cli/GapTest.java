@@ -44,6 +44,7 @@ class GapTest extends InProcessClusterScenario {
     viewq("cancel wh01 withdrawn");
     claim("recalled");
     viewq("cancel wh01 recalled");
+    viewq("configure wh01 charge --paused=true");
     loseAndPromote(3);
     startAndAwaitFence(3);
 
@@ -56,6 +57,7 @@ class GapTest extends InProcessClusterScenario {
             "pack changed {\"after\":[\"rest\"]}",
             "urgent changed {\"priority\":-5}",
             "given-back changed {\"state\":\"delayed\",\"due_at_ms\":T}",
+            "charge settings {\"paused\":true}",
             "rest missing",
             "later missing",
             "ship missing",
@@ -78,6 +80,7 @@ class GapTest extends InProcessClusterScenario {
     }
     viewq("update wh01 pack --add-after=rest");
     viewq("update wh01 urgent --priority=-5");
+    viewq("configure wh01 charge --paused=true");
     viewq("release wh01 given-back --if-holder=given-back");
     viewq("cancel wh01 given-back");
     viewq("cancel wh01 withdrawn");
@@ -107,7 +110,7 @@ class GapTest extends InProcessClusterScenario {
     cluster.enqueue("wh01-freezer");
     viewq("zone move wh01-freezer");
     viewq("cluster wait");
-    enqueue("kept", "urgent");
+    enqueue("kept", "urgent", "withdrawn");
     addStandby();
     Topology map = cluster.mapAt(1);
     int parent = map.replicasOf(map.zones().groupOf("wh01")).getFirst().number();
@@ -123,6 +126,7 @@ class GapTest extends InProcessClusterScenario {
             .toList());
     viewq("import --zone=wh01 --trust-names " + many);
     viewq("update wh01 urgent --priority=-5");
+    viewq("cancel wh01 withdrawn");
     cluster.enqueue("wh01-freezer");
     await(() -> cluster.get(parent, "/v1/zones/wh01/events").get("events").isEmpty());
     cluster.crash(child);
@@ -136,7 +140,9 @@ class GapTest extends InProcessClusterScenario {
     assertThat(gap.exitCode()).isEqualTo(ExitCode.UNAVAILABLE.number());
     assertThat(gap.err()).contains("have expired", "no old disk was read");
     assertThat(idsIn(export, "ready")).hasSize(1_500).doesNotHaveDuplicates();
-    assertThat(conflictsIn(gap.out())).hasSize(1_501).contains("urgent changed {\"priority\":-5}");
+    assertThat(conflictsIn(gap.out()))
+        .hasSize(1_502)
+        .contains("withdrawn ended", "urgent changed {\"priority\":-5}");
   }
 
   private void loseAndPromote(int node) throws Exception {
@@ -168,7 +174,9 @@ class GapTest extends InProcessClusterScenario {
             it ->
                 "%s %s %s"
                     .formatted(
-                        it.get("task").asString(), it.get("conflict").asString(), it.path("there")))
+                        it.get(it.has("task") ? "task" : "queue").asString(),
+                        it.get("conflict").asString(),
+                        it.path("there")))
         .map(it -> it.replaceAll("\\d{13}", "T").strip())
         .toList();
   }

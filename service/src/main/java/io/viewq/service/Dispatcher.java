@@ -12,6 +12,7 @@ import io.viewq.group.Restore;
 import io.viewq.group.Snapshot;
 import io.viewq.group.Status;
 import io.viewq.group.View;
+import io.viewq.protocol.Limits;
 import io.viewq.protocol.wire.FailureCause;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.rows.DiskRoom;
@@ -22,6 +23,7 @@ import io.viewq.state.LogMessage;
 import io.viewq.state.LogReader;
 import io.viewq.state.Ordered;
 import io.viewq.state.Outcome;
+import io.viewq.state.QueuePage;
 import io.viewq.state.ResultDigest;
 import io.viewq.state.StateMachine;
 import io.viewq.state.UnfinishedPage;
@@ -243,6 +245,12 @@ public final class Dispatcher implements Application {
   public Optional<UnfinishedPage> unfinished(String from) {
     applyAll();
     return UnfinishedPage.read(state, from);
+  }
+
+  /** See {@link QueuePage#read}. */
+  public Optional<QueuePage> queues(String from) {
+    applyAll();
+    return QueuePage.read(state, from, Limits.TASKS_PER_REQUEST);
   }
 
   /**

@@ -2,14 +2,12 @@ package io.viewq.state;
 
 import static io.viewq.state.SurrenderedZones.UNFINISHED;
 
-import io.viewq.protocol.wire.Found;
 import io.viewq.protocol.wire.ListTasks;
 import io.viewq.protocol.wire.QueueInfo;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
-import io.viewq.protocol.wire.Search;
-import io.viewq.protocol.wire.Sought;
 import io.viewq.protocol.wire.TaskInfo;
+import io.viewq.protocol.wire.TaskState;
 import io.viewq.state.zones.SurrenderedTask;
 import java.util.ArrayList;
 import java.util.List;
@@ -24,6 +22,9 @@ import java.util.regex.Pattern;
  * @param next where the following page begins, or empty if this is the last
  */
 public record UnfinishedPage(List<SurrenderedTask> tasks, String next) {
+  /** In the order in which a queue lists them. */
+  public static final List<TaskState> STATES = UNFINISHED;
+
   private static final int MOST_TASKS = 1_000;
   private static final int MOST_LISTINGS = 600;
 
@@ -64,26 +65,18 @@ public record UnfinishedPage(List<SurrenderedTask> tasks, String next) {
       for (int listings = 0;
           listings < MOST_LISTINGS && tasks.size() < MOST_TASKS && bytes < MOST_BYTES;
           listings++) {
-        Search.Builder search = Search.newBuilder().setSought(Sought.ALL_QUEUES).setLimit(1);
-        Reply.Builder searched =
-            ask(
-                Request.newBuilder()
-                    .setSearch(queueCursor.isEmpty() ? search : search.setAfter(queueCursor)));
-        if (!searched.hasFound()) {
+        QueuePage found = QueuePage.read(state, queueCursor, /* limit= */ 1).orElse(null);
+        if (found == null) {
           return Optional.empty();
         }
-        Found found = searched.getFound();
-        Optional<QueueInfo> queue =
-            found.getQueuesList().stream()
-                .filter(it -> state.zones().share().owns(it.getZone()))
-                .findFirst();
+        Optional<QueueInfo> queue = found.queues().stream().findFirst();
         if (queue.isPresent() && !list(queue.get())) {
           return Optional.empty();
         } else if (queue.isEmpty() || stateIndex == UNFINISHED.size()) {
-          if (!found.hasNext()) {
+          if (found.next().isEmpty()) {
             return Optional.of(new UnfinishedPage(tasks, ""));
           }
-          queueCursor = found.getNext();
+          queueCursor = found.next();
           stateIndex = 0;
         }
       }
@@ -95,11 +88,12 @@ public record UnfinishedPage(List<SurrenderedTask> tasks, String next) {
     private boolean list(QueueInfo queue) {
       ListTasks.Builder listing =
           ListTasks.newBuilder().setQueue(queue.getQueue()).setState(UNFINISHED.get(stateIndex));
-      Reply.Builder listed =
-          ask(
-              Request.newBuilder()
-                  .setZone(queue.getZone())
-                  .setListTasks(taskCursor.isEmpty() ? listing : listing.setAfter(taskCursor)));
+      Request request =
+          Request.newBuilder()
+              .setZone(queue.getZone())
+              .setListTasks(taskCursor.isEmpty() ? listing : listing.setAfter(taskCursor))
+              .build();
+      Reply.Builder listed = state.board().read(request, state.checkpoint().timeMillis());
       for (TaskInfo task : listed.getTasks().getTasksList()) {
         tasks.add(GapPage.withTerms(state, queue.getZone(), task));
         bytes += task.getSerializedSize();
@@ -107,10 +101,6 @@ public record UnfinishedPage(List<SurrenderedTask> tasks, String next) {
       taskCursor = listed.getTasks().getNext();
       stateIndex += taskCursor.isEmpty() ? 1 : 0;
       return listed.hasTasks();
-    }
-
-    private Reply.Builder ask(Request.Builder request) {
-      return state.board().read(request.build(), state.checkpoint().timeMillis());
     }
   }
 }

@@ -2,6 +2,7 @@ package io.viewq.admin.nodes;
 
 import static java.util.Comparator.comparing;
 import static java.util.Objects.requireNonNullElse;
+import static java.util.stream.Collectors.toMap;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.google.protobuf.InvalidProtocolBufferException;
@@ -15,12 +16,12 @@ import io.viewq.cluster.topology.SplitLineage;
 import io.viewq.cluster.topology.Topology;
 import io.viewq.group.NodeId;
 import io.viewq.protocol.wire.Event;
+import io.viewq.protocol.wire.QueueInfo;
 import io.viewq.protocol.wire.TaskInfo;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -70,9 +71,11 @@ public final class OldGroup {
     void take(List<Change> page, boolean areTasksToFollow) throws IOException;
 
     void takeTasks(List<Unfinished> page, Fence.Group old) throws IOException;
+
+    void takeQueues(List<QueueInfo> page);
   }
 
-  /** Release 0.5.0 refuses the last two. */
+  /** Release 0.5.0 refuses the last three. */
   @JsonInclude(JsonInclude.Include.NON_NULL)
   private record Question(
       int group,
@@ -80,9 +83,10 @@ public final class OldGroup {
       long from,
       boolean tasks,
       @Nullable String unfinishedFrom,
+      @Nullable String queuesFrom,
       @Nullable Boolean serving) {
     Question(int group, long after, long from) {
-      this(group, after, from, /* tasks= */ true, null, null);
+      this(group, after, from, /* tasks= */ true, null, null, null);
     }
   }
 
@@ -103,7 +107,9 @@ public final class OldGroup {
       @Nullable Integer splits,
       List<Item> changes,
       String nextUnfinished,
-      List<TaskItem> unfinished) {}
+      List<TaskItem> unfinished,
+      String nextQueues,
+      List<byte[]> queues) {}
 
   private record TaskItem(byte[] info, String task) {}
 
@@ -158,7 +164,7 @@ public final class OldGroup {
    */
   public static CompletableFuture<Count> countAt(
       NodeId node, int group, long afterPosition, Nodes nodes) {
-    Question question = new Question(group, afterPosition, 0, /* tasks= */ false, null, true);
+    Question question = new Question(group, afterPosition, 0, /* tasks= */ false, null, null, true);
     return nodes
         .post(node, PATH, question, Page.class, TIMEOUT)
         .handle(
@@ -200,7 +206,7 @@ public final class OldGroup {
 
   /**
    * Gives the reader the {@link #source}'s changes, oldest first. If some have expired, it then
-   * gives it all unfinished tasks.
+   * gives it all unfinished tasks. Its queues come last, since no event shows their settings.
    */
   public void read(Reader reader) throws IOException {
     NodeId source = source().orElse(null);
@@ -228,6 +234,9 @@ public final class OldGroup {
     if (readsTasks()) {
       readTasks(source, reader);
     }
+    if (splits().isPresent()) {
+      readQueues(source, reader);
+    }
   }
 
   private boolean readsTasks() {
@@ -237,13 +246,28 @@ public final class OldGroup {
   private void readTasks(NodeId source, Reader reader) throws IOException {
     String from = "";
     do {
-      Page page = fetch(source, new Question(old.group(), 0, 0, /* tasks= */ true, from, null));
+      Page page =
+          fetch(source, new Question(old.group(), 0, 0, /* tasks= */ true, from, null, null));
       List<Unfinished> tasks = new ArrayList<>();
       for (TaskItem item : page.unfinished()) {
         tasks.add(new Unfinished(TaskInfo.parseFrom(item.info()), item.task()));
       }
       reader.takeTasks(tasks, old);
       from = page.nextUnfinished();
+    } while (!from.isEmpty());
+  }
+
+  private void readQueues(NodeId source, Reader reader) throws IOException {
+    String from = "";
+    do {
+      Page page =
+          fetch(source, new Question(old.group(), 0, 0, /* tasks= */ false, null, from, null));
+      List<QueueInfo> queues = new ArrayList<>();
+      for (byte[] queue : page.queues()) {
+        queues.add(QueueInfo.parseFrom(queue));
+      }
+      reader.takeQueues(queues);
+      from = page.nextQueues();
     } while (!from.isEmpty());
   }
 
@@ -279,10 +303,7 @@ public final class OldGroup {
 
   /** Says why what has been {@linkplain #read read} of those groups may lack something. */
   public static List<String> doubtsAbout(List<OldGroup> groups, Topology map) {
-    Map<Integer, Integer> splits = new HashMap<>();
-    groups.stream()
-        .filter(it -> it.source().isPresent())
-        .forEach(it -> splits.put(it.old.group(), it.splits().orElse(Integer.MAX_VALUE)));
+    Map<Integer, Integer> splits = splitsOf(groups);
     Map<String, List<Integer>> byDoubt = new LinkedHashMap<>();
     for (OldGroup group : groups) {
       int number = group.old.group();
@@ -298,6 +319,25 @@ public final class OldGroup {
         .toList();
   }
 
+  /**
+   * Returns the old group that had the zones of a present one, if its tasks were read in place of
+   * events.
+   */
+  public static Optional<Fence.Group> withTasksRead(
+      List<OldGroup> groups, Topology map, int group) {
+    int source = SplitLineage.of(map, group).sourceAmong(splitsOf(groups)).orElse(-1);
+    return groups.stream()
+        .filter(it -> it.old.group() == source && it.readsTasks())
+        .map(it -> it.old)
+        .findFirst();
+  }
+
+  private static Map<Integer, Integer> splitsOf(List<OldGroup> groups) {
+    return groups.stream()
+        .filter(it -> it.source().isPresent())
+        .collect(toMap(it -> it.old.group(), it -> it.splits().orElse(Integer.MAX_VALUE)));
+  }
+
   private Optional<String> doubt() {
     String silent =
         String.join(
@@ -305,7 +345,8 @@ public final class OldGroup {
             problems.entrySet().stream()
                 .map(it -> "%s: %s".formatted(it.getKey(), it.getValue()))
                 .toList());
-    int unread = asked.size() - replicas.size();
+    // One that has kept its seat may have left out what only it and an unread one had.
+    int unread = asked.size() == replicas.size() ? 0 : old.nodes().size() - replicas.size();
     if (Majority.spare(unread, rosterSize) >= 0) {
       return Optional.of(
           (replicas.isEmpty() ? "no old disk was read" : "a majority of the old disks was not read")
@@ -325,7 +366,7 @@ public final class OldGroup {
                 : Instant.ofEpochMilli(old.completeAtMillis()),
             firstEventAt.map(Instant::toString).orElse("the old side stopped"),
             hasReadTasks
-                ? "tasks that were finished then are not listed, though all unfinished ones have been compared"
+                ? "tasks that were finished then may not be listed, though all unfinished ones have been compared"
                 : "tasks that were enqueued or finished then are neither listed nor exported, unless you upgrade the old nodes");
   }
 }

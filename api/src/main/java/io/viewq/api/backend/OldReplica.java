@@ -2,6 +2,7 @@ package io.viewq.api.backend;
 
 import io.viewq.group.log.Mark;
 import io.viewq.protocol.wire.Event;
+import io.viewq.protocol.wire.QueueInfo;
 import io.viewq.protocol.wire.TaskInfo;
 import java.util.List;
 import java.util.Optional;
@@ -26,6 +27,9 @@ public record OldReplica(long fence, Mark end, long surePosition, Page page) {
   /** See {@link io.viewq.state.UnfinishedPage#read}. */
   public record UnfinishedTasks(String from) implements Question {}
 
+  /** See {@link io.viewq.state.QueuePage#read}. */
+  public record Queues(String from) implements Question {}
+
   /** What it answers. */
   public sealed interface Page {}
 
@@ -35,6 +39,9 @@ public record OldReplica(long fence, Mark end, long surePosition, Page page) {
 
   /** See {@link io.viewq.state.UnfinishedPage}. */
   public record TaskPage(List<Unfinished> tasks, String next) implements Page {}
+
+  /** See {@link io.viewq.state.QueuePage}. */
+  public record QueuePage(List<QueueInfo> queues, String next) implements Page {}
 
   /** See {@link io.viewq.state.GapPage.Change}. */
   public record Change(

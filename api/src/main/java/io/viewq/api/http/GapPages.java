@@ -30,12 +30,10 @@ public record GapPages(Backend backend) {
     long from;
     boolean wantsTasks;
     boolean isForServing;
-    Optional<String> unfinishedFrom = Optional.empty();
+    Optional<OldReplica.Question> listing = Optional.empty();
 
     OldReplica.Question question() {
-      return unfinishedFrom
-          .<OldReplica.Question>map(OldReplica.UnfinishedTasks::new)
-          .orElse(new OldReplica.Events(after, from, isForServing));
+      return listing.orElse(new OldReplica.Events(after, from, isForServing));
     }
   }
 
@@ -48,7 +46,11 @@ public record GapPages(Backend backend) {
           .optional("serving", (asked, json) -> asked.isForServing = json.bool())
           .optional(
               "unfinished_from",
-              (asked, json) -> asked.unfinishedFrom = Optional.of(json.string()));
+              (asked, json) ->
+                  asked.listing = Optional.of(new OldReplica.UnfinishedTasks(json.string())))
+          .optional(
+              "queues_from",
+              (asked, json) -> asked.listing = Optional.of(new OldReplica.Queues(json.string())));
 
   /** Returns an event as the HTTP API gives it, on one line. */
   public static String jsonOf(Event event) {
@@ -85,6 +87,9 @@ public record GapPages(Backend backend) {
               .put("whole", page.isWhole())
               .put("splits", page.splits())
               .objects("changes", page.changes(), (out, it) -> write(out, it, wantsTasks));
+      case OldReplica.QueuePage page ->
+          json.put("next_queues", page.next())
+              .strings("queues", page.queues().stream().map(GapPages::base64).toList());
       case OldReplica.TaskPage page ->
           json.put("next_unfinished", page.next())
               .objects(

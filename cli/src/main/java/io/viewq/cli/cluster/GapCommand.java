@@ -43,6 +43,8 @@ final class GapCommand extends DirectoryCommand {
       long missing,
       long changed,
       long finished,
+      long ended,
+      long settings,
       List<String> files,
       List<String> doubts) {}
 
@@ -66,6 +68,7 @@ final class GapCommand extends DirectoryCommand {
     requireFinishedPromotion(map);
     reached.requireNoTunnel("It must ask the site's old nodes");
     Summary summary;
+    boolean isEmpty;
     try (ViewqClient client = cluster.client();
         Nodes nodes = Nodes.of(reached);
         var _ = export.orElse(null)) {
@@ -87,6 +90,11 @@ final class GapCommand extends DirectoryCommand {
       for (OldGroup group : groups) {
         group.read(list);
       }
+      for (QueueInfo queue : queues) {
+        OldGroup.withTasksRead(groups, map, queue.getGroup())
+            .ifPresent(it -> list.listEnded(queue, it));
+      }
+      isEmpty = list.isEmpty();
       List<Path> files = export.isPresent() ? export.get().finish() : List.of();
       summary =
           new Summary(
@@ -99,10 +107,12 @@ final class GapCommand extends DirectoryCommand {
               list.count(Conflict.MISSING),
               list.count(Conflict.CHANGED),
               list.count(Conflict.FINISHED),
+              list.count(Conflict.ENDED),
+              list.count(Conflict.SETTINGS),
               files.stream().map(Path::toString).toList(),
               OldGroup.doubtsAbout(groups, map));
     }
-    output.print(summary, out -> print(summary, out));
+    output.print(summary, out -> print(summary, isEmpty, out));
     if (!summary.doubts().isEmpty()) {
       throw new CommandException(
           ExitCode.UNAVAILABLE, "more may be missing: " + String.join("; ", summary.doubts()));
@@ -124,13 +134,8 @@ final class GapCommand extends DirectoryCommand {
     }
   }
 
-  private void print(Summary summary, PrintWriter out) {
-    if (summary.events()
-            + summary.stopped()
-            + summary.held()
-            + summary.missing()
-            + summary.changed()
-        == 0) {
+  private void print(Summary summary, boolean isEmpty, PrintWriter out) {
+    if (isEmpty) {
       out.println(
           summary.doubts().isEmpty()
               ? "The old nodes changed no task after those positions."
@@ -141,26 +146,30 @@ final class GapCommand extends DirectoryCommand {
         """
 
         Events after those positions: %d. Marked 'maybe', which no client may have been told of: %d.
+        conflict=ended     %d  Unfinished here, and completed or cancelled there, where the event has expired.
         conflict=stopped   %d  Cancelled, recalled or dead there, and would run here.
         conflict=missing   %d  Unfinished there, and not here.
         conflict=finished  %d  Enqueued and finished there. Their ids are free here, so a repeat would be done again.
         conflict=changed   %d  Unfinished on both sides, but changed there.
+        conflict=settings  %d  Queues that have other settings there, such as a pause.
         conflict=held      %d  Held when the old side stopped. Devices may be carrying them out.
         conflict=completed %d  Done there, and unfinished here. Complete them before robots start, and do not cancel them.
-        Changes of queues' and locks' settings are not listed.
+        Changes of locks' capacities are not listed.
         """,
         summary.events(),
         summary.maybe(),
+        summary.ended(),
         summary.stopped(),
         summary.missing(),
         summary.finished(),
         summary.changed(),
+        summary.settings(),
         summary.held(),
         summary.completed());
     summary.files().forEach(file -> out.println("  " + Terminal.escape(file)));
     if (summary.files().isEmpty() && summary.missing() + summary.finished() > 0) {
       out.println("--export DIR writes the missing and finished tasks for 'viewq import'.");
     }
-    out.println("Mend them in that order, as docs/operating/losing-a-site.md says.");
+    out.println("Mend them in the order that docs/operating/losing-a-site.md gives.");
   }
 }

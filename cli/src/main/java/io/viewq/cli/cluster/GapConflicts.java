@@ -3,6 +3,7 @@ package io.viewq.cli.cluster;
 import io.viewq.admin.nodes.OldGroup;
 import io.viewq.admin.text.Terminal;
 import io.viewq.protocol.wire.Event;
+import io.viewq.protocol.wire.QueueSettings;
 import io.viewq.protocol.wire.TaskInfo;
 import io.viewq.protocol.wire.TaskState;
 import io.viewq.state.tasks.TaskIds;
@@ -18,7 +19,7 @@ import java.util.Set;
  * id on the new side.
  */
 record GapConflicts(Optional<TaskInfo> here) {
-  /** How the two sides disagree about a task. */
+  /** How the two sides disagree. */
   enum Conflict {
     /** It was completed there, and is unfinished here. */
     COMPLETED,
@@ -31,7 +32,31 @@ record GapConflicts(Optional<TaskInfo> here) {
     /** It is unfinished on both sides, with {@link #differencesFrom differences}. */
     CHANGED,
     /** It is finished there, and its id is free here, so a producer's repeat would run again. */
-    FINISHED
+    FINISHED,
+    /** It is unfinished here, and was completed or cancelled there. No event says which. */
+    ENDED,
+    /** A queue has other settings there. */
+    SETTINGS
+  }
+
+  /** Returns, by the names that the API has for them, the settings there that differ here. */
+  static Map<String, Object> differences(QueueSettings there, QueueSettings here) {
+    Map<String, Object> differences = byName(there);
+    differences.entrySet().removeAll(byName(here).entrySet());
+    return differences;
+  }
+
+  private static Map<String, Object> byName(QueueSettings settings) {
+    Map<String, Object> values = new LinkedHashMap<>();
+    values.put("paused", settings.getPaused());
+    values.put("lease_ms", settings.getLeaseMs());
+    values.put("max_attempts", settings.getMaxAttempts());
+    values.put("on_overdue", Terminal.word(settings.getOnOverdue()));
+    values.put("backoff_ms", settings.getBackoffMs());
+    values.put("max_backoff_ms", settings.getMaxBackoffMs());
+    values.put(
+        "requeue_grace_ms", settings.hasRequeueGraceMs() ? settings.getRequeueGraceMs() : "none");
+    return values;
   }
 
   /** Judges a task that is unfinished there. */

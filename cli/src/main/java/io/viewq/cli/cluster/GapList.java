@@ -18,6 +18,7 @@ import io.viewq.client.ViewqException;
 import io.viewq.cluster.topology.Fence;
 import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.protocol.wire.Event;
+import io.viewq.protocol.wire.QueueInfo;
 import io.viewq.protocol.wire.TaskInfo;
 import io.viewq.state.tasks.TaskIds;
 import java.io.IOException;
@@ -53,7 +54,10 @@ final class GapList implements OldGroup.Reader {
       String conflict,
       Map<String, Object> there) {}
 
+  private record QueueLine(String zone, String queue, String conflict, Map<String, Object> there) {}
+
   private final ViewqClient client;
+  private final EndedTasks ended = new EndedTasks();
   private final Output output;
   private final Optional<GapExport> export;
   private final boolean mayHaveForgotten;
@@ -81,6 +85,10 @@ final class GapList implements OldGroup.Reader {
     return unsure;
   }
 
+  boolean isEmpty() {
+    return events == 0 && conflicts.isEmpty();
+  }
+
   long count(Conflict conflict) {
     return conflicts.getOrDefault(conflict, 0L);
   }
@@ -101,6 +109,9 @@ final class GapList implements OldGroup.Reader {
                       it != Conflict.MISSING
                           || !isRepliedAgain(
                               event.getZone(), event.getTask(), change.line(), event.getAtMs()));
+      if (areTasksToFollow && GapConflicts.endsTask(event)) {
+        ended.leaveOut(event.getZone(), event.getTask());
+      }
       events++;
       unsure += change.isSure() ? 0 : 1;
       conflict.ifPresent(this::note);
@@ -132,6 +143,7 @@ final class GapList implements OldGroup.Reader {
     page.forEach(it -> askAhead(it.task().getZone(), it.task().getId(), it.line()));
     for (OldGroup.Unfinished unfinished : page) {
       TaskInfo task = unfinished.task();
+      ended.leaveOut(task.getZone(), task.getId());
       GapConflicts sides = sidesOf(task.getZone(), task.getId());
       if (sides.here().isEmpty()
           && isRepliedAgain(
@@ -166,6 +178,60 @@ final class GapList implements OldGroup.Reader {
                     "was=" + Terminal.word(task.getState()))));
       }
     }
+  }
+
+  @Override
+  public void takeQueues(List<QueueInfo> page) {
+    List<CompletableFuture<QueueInfo>> present =
+        page.stream()
+            .map(it -> client.zone(it.getZone()).queue(it.getQueue()).deadline(TIMEOUT).start())
+            .toList();
+    for (int i = 0; i < page.size(); i++) {
+      QueueInfo queue = page.get(i);
+      Map<String, Object> there =
+          GapConflicts.differences(
+              queue.getSettings(), await(present.get(i)).orElseThrow().getSettings());
+      if (!there.isEmpty()) {
+        note(Conflict.SETTINGS);
+        output.printPart(
+            () ->
+                new QueueLine(
+                    queue.getZone(), queue.getQueue(), Terminal.word(Conflict.SETTINGS), there),
+            out ->
+                out.println(
+                    Terminal.escape(queue.getZone() + "  " + queue.getQueue())
+                        + "  conflict=settings"
+                        + describe(there)));
+      }
+    }
+  }
+
+  /** Call it last, for each present queue whose old group's tasks have been taken. */
+  void listEnded(QueueInfo queue, Fence.Group old) {
+    ended.forEachIn(
+        client.zone(queue.getZone()),
+        queue.getQueue(),
+        old.completeAtMillis(),
+        task -> {
+          note(Conflict.ENDED);
+          GapConflicts sides = new GapConflicts(Optional.of(task));
+          print(
+              lineOf(
+                  null,
+                  queue.getZone(),
+                  task.getId(),
+                  /* isUnsure= */ true,
+                  sides,
+                  Optional.of(Conflict.ENDED),
+                  Optional.empty()),
+              Terminal.escape(String.join("  ", queue.getZone(), queue.getQueue(), task.getId())));
+        });
+  }
+
+  private static String describe(Map<String, Object> there) {
+    return there.isEmpty()
+        ? ""
+        : "  there=" + Terminal.escapeInJson(Json.MAPPER.writeValueAsString(there));
   }
 
   private void note(Conflict conflict) {
@@ -207,11 +273,7 @@ final class GapList implements OldGroup.Reader {
                         subject,
                         line.now(),
                         line.conflict().isEmpty() ? "" : "  conflict=" + line.conflict(),
-                        line.there().isEmpty()
-                            ? ""
-                            : "  there="
-                                + Terminal.escapeInJson(
-                                    Json.MAPPER.writeValueAsString(line.there())),
+                        describe(line.there()),
                         line.maybe() ? "  maybe" : "")));
   }
 
@@ -240,15 +302,19 @@ final class GapList implements OldGroup.Reader {
   }
 
   private GapConflicts sidesOf(String zone, String id) {
+    return new GapConflicts(await(ask(zone, id)));
+  }
+
+  private static <T> Optional<T> await(CompletableFuture<T> present) {
     try {
-      return new GapConflicts(Optional.of(ask(zone, id).join()));
+      return Optional.of(present.join());
     } catch (CompletionException e) {
       if (e.getCause() instanceof ViewqException it && it.code() == ErrorCode.TASK_NOT_FOUND) {
-        return new GapConflicts(Optional.empty());
+        return Optional.empty();
       }
       throw new CommandException(
           ExitCode.UNAVAILABLE,
-          "the list is cut short, since a task's present state could not be read: "
+          "the list is cut short, since the present state could not be read: "
               + requireNonNullElse(e.getCause(), e).getMessage());
     }
   }

@@ -77,15 +77,17 @@ public final class OldReplicas {
 
   private static CompletableFuture<OldReplica.Page> answer(
       OldReplica.Question question, Dispatcher dispatcher) {
-    return switch (question) {
-      case OldReplica.Events events ->
-          completedFuture(describe(dispatcher.gap(events.afterPosition(), events.from())));
-      case OldReplica.UnfinishedTasks(String from) ->
-          dispatcher
-              .unfinished(from)
-              .map(page -> completedFuture(describe(page)))
-              .orElseGet(() -> failedFuture(new IllegalArgumentException("No page begins there.")));
-    };
+    Optional<OldReplica.Page> page =
+        switch (question) {
+          case OldReplica.Events events ->
+              Optional.of(describe(dispatcher.gap(events.afterPosition(), events.from())));
+          case OldReplica.UnfinishedTasks(String from) ->
+              dispatcher.unfinished(from).map(OldReplicas::describe);
+          case OldReplica.Queues(String from) ->
+              dispatcher.queues(from).map(it -> new OldReplica.QueuePage(it.queues(), it.next()));
+        };
+    return page.map(CompletableFuture::completedFuture)
+        .orElseGet(() -> failedFuture(new IllegalArgumentException("No page begins there.")));
   }
 
   private static OldReplica.Page describe(GapPage page) {
