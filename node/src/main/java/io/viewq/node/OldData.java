@@ -135,8 +135,8 @@ final class OldData {
             .toList();
     if (!unseen.isEmpty()) {
       throw new ConfigException(
-          "%s is from before the upgrade to level 2, and the cluster has since gone on to level %d. No other node of groups %s is ready, so this may be their last copy, and nothing was changed. If 'viewq status' shows them serving, start this node on an empty data directory. Otherwise run 'viewq 0.4.0 node %s' here and on their other such nodes until /ready gives 200, stop those with SIGTERM, and start them as usual"
-              .formatted(data, level, unseen, home));
+          "%s is from before the upgrade to level 2, and the cluster has since gone on to level %d. No other node of groups %s is ready, so this may be their last copy, and nothing was changed. If 'viewq status' shows them serving, start this node on an empty data directory. Otherwise cut the nodes that say this off from all the others, and start them. Once /ready gives 200 on each, stop them with SIGTERM, mend the link, and start them again"
+              .formatted(data, level, unseen));
     }
   }
 

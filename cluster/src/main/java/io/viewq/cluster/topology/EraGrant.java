@@ -27,6 +27,34 @@ public record EraGrant(
   }
 
   /**
+   * Returns the least era for a history that may lack some of the group's, at that date.
+   *
+   * <p>A child goes on in its parent's era, which only the parent's placement shows. And the date
+   * passes an era's tokens only by the time since that era's own date. One that was begun ahead of
+   * the clock has had longer to use them up, so the next must leave it as much room as an old side.
+   */
+  public static long leastAfterLoss(Topology map, int group, long dateSecond) {
+    SplitLineage lineage = SplitLineage.of(map, group);
+    long least = lineage.lastEra() + 1;
+    for (int member : lineage.line()) {
+      Placement placement = map.group(member);
+      // Not the last grant's, or each flush that fails would add the margin again.
+      long served =
+          Math.max(
+              placement.assignment().lineup().era(),
+              placement.grant() == null ? 0 : placement.grant().ordinaryEra());
+      boolean wasForcedLately =
+          !placement.owesEra()
+              && placement.leastEra() > 0
+              && placement.leastEra() + Placement.ERAS_AHEAD_OF_OLD_SIDE > dateSecond;
+      if (served > dateSecond || wasForcedLately) {
+        least = Math.max(least, served + Placement.ERAS_AHEAD_OF_OLD_SIDE);
+      }
+    }
+    return least;
+  }
+
+  /**
    * Whether the group's old disks may have given out higher tokens while a recovery was beginning
    * that era. It must then begin another.
    */

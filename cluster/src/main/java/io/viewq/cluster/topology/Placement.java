@@ -49,7 +49,7 @@ public record Placement(
    * An old side that still runs goes on counting tokens and sessions. Each era begins a million
    * numbers above the last, so it needs days to pass this many.
    */
-  private static final int ERAS_AHEAD_OF_OLD_SIDE = 3_600;
+  static final int ERAS_AHEAD_OF_OLD_SIDE = 3_600;
 
   public Placement {
     target = List.copyOf(target);

@@ -2,6 +2,9 @@ package io.viewq.cluster.topology;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.viewq.group.Epoch;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
@@ -42,6 +45,27 @@ class SplitLineageTest {
   void neitherAChildNorASiblingStandsForAGroup() {
     assertThat(sourceOf(8, Map.of(7, 1, 9, 3))).isEmpty();
     assertThat(sourceOf(3, Map.of(4, 0, 7, 1))).isEmpty();
+  }
+
+  @Test
+  void aNewEraIsAboveTheAncestorsAndFarAboveOneThatBeganAheadOfTheClock() {
+    long date = 1_800_000_000;
+    assertThat(EraGrant.leastAfterLoss(withParentIn(date - 5, 0), 9, date)).isEqualTo(date - 4);
+    assertThat(EraGrant.leastAfterLoss(withParentIn(date - 5, 3_601), 9, date)).isEqualTo(date - 4);
+    assertThat(EraGrant.leastAfterLoss(withParentIn(date + 5, 0), 9, date)).isEqualTo(date + 3_605);
+    assertThat(EraGrant.leastAfterLoss(withParentIn(date - 5, date - 5), 9, date))
+        .as("the clock has only just caught up")
+        .isEqualTo(date + 3_595);
+  }
+
+  private Topology withParentIn(long era, long leastEra) {
+    Placement plain = map.group(3).asFounded();
+    List<Placement> groups = new ArrayList<>(Collections.nCopies(10, plain));
+    Placement recovered =
+        plain.recording(plain.assignment().lineup().recoveredIn(Epoch.firstOf(era, 0)));
+    groups.set(
+        3, new Placement(recovered.assignment(), plain.target(), true, null, List.of(), leastEra));
+    return map.withGroups(groups);
   }
 
   private OptionalInt sourceOf(int group, Map<Integer, Integer> splitsByGroup) {

@@ -60,6 +60,9 @@ public final class GroupClock {
   /** The time that the epoch's first word should have told, by what this replica knew before. */
   private long expectedMillis;
 
+  /** Another machine's wall clock made it, so it counts only if no replica has one of its own. */
+  private WallAnchor storedAnchor = new WallAnchor(Epoch.NONE, 0);
+
   GroupClock(Clock clock, DurableState state) {
     this.clock = clock;
     this.state = state;
@@ -69,6 +72,10 @@ public final class GroupClock {
   /** Notes the clocks at the replica's start, once its state is loaded or inherited. */
   void start(GroupLog log) {
     restart.start(log);
+  }
+
+  void noteStoredAnchor(Epoch of, long wallLeadMillis) {
+    storedAnchor = new WallAnchor(of, wallLeadMillis);
   }
 
   public long now() {
@@ -142,9 +149,10 @@ public final class GroupClock {
    * Starts a new epoch's clock where that of the adopted log has got to. Readings of any other
    * epoch are ignored: time may have been lost since, and they would bring it back as a jump.
    *
+   * @param isRecovery whether most replicas may have lost their clocks with their disks
    * @return the new epoch's {@link View#downtimeMillis}
    */
-  public long carryOver(Epoch next, GroupLog adopted, Collection<Answer> answers, int majority) {
+  public long carryOver(Epoch next, GroupLog adopted, Collection<Answer> answers, int majority, boolean isRecovery) {
     Epoch previous = adopted.outline().end().epoch();
     long timeMillis = adopted.lastTimeMillis();
     long servedMillis = NEVER;
@@ -168,10 +176,16 @@ public final class GroupClock {
     }
     servedMillis = Math.min(servedMillis, waitingSince(adopted, answers));
     View last = adopted.lastView();
+    elapsed.removeIf(it -> it.epoch().equals(Epoch.NONE));
+    if (isRecovery && elapsed.isEmpty()) {
+      // A standby's copy has never followed a sequencer.
+      elapsed.add(new Reading(storedAnchor.epoch(), clock.wallMillis() - storedAnchor.offsetMillis()));
+    }
+    int witnesses = isRecovery ? Math.min(majority, elapsed.size()) : majority;
     long missedMillis =
         Math.max(
             last == null ? 0 : last.downtimeMillis(),
-            Downtime.missedBy(new Reading(previous, timeMillis), elapsed, unbroken, majority));
+            Downtime.missedBy(new Reading(previous, timeMillis), elapsed, unbroken, witnesses));
     if (unbroken.isEmpty() && last != null && state.wallAnchor().epoch().equals(previous)) {
       // The others' readings lack their time on the way. This machine's own does not, but a wall
       // clock may have jumped, so it can make up for no more than a round trip.

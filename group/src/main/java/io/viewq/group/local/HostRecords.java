@@ -4,6 +4,7 @@ import io.viewq.group.Era;
 import io.viewq.group.NodeId;
 import io.viewq.group.Snapshot;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -46,6 +47,14 @@ public interface HostRecords {
   /** Whether an authority outside the group grants those eras. */
   default boolean grantsEras() {
     return false;
+  }
+
+  /**
+   * Returns how far the wall clock was ahead of {@link io.viewq.group.Checkpoint#elapsedMillis}, if
+   * the state on which the replica starts says so. It is asked once, before any delivery.
+   */
+  default OptionalLong storedWallLeadMillis() {
+    return OptionalLong.empty();
   }
 
   /** Says that this replica differs from those, and that neither side is outvoted. */

@@ -7,6 +7,7 @@ import io.viewq.group.GroupConfig;
 import io.viewq.group.NodeId;
 import io.viewq.group.Tuning;
 import io.viewq.group.log.GroupLog;
+import io.viewq.group.log.Mark;
 import io.viewq.group.message.Flow;
 import io.viewq.group.message.Message;
 import io.viewq.group.message.ReplicaReport;
@@ -35,6 +36,10 @@ public record Local(
     GroupClock groupClock = new GroupClock(clock, state);
     config.inheritance().ifPresent(it -> it.passTo(state, groupClock, saved));
     groupClock.start(log);
+    environment
+        .records()
+        .storedWallLeadMillis()
+        .ifPresent(lead -> groupClock.noteStoredAnchor(Mark.of(saved).epoch(), lead));
     if (state.isNew()) {
       state.save();
     }

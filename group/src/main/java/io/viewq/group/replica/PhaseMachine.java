@@ -228,6 +228,8 @@ final class PhaseMachine {
       sequencer.tick(retiring, lagsInApplying);
       if (isSlow && !wasSlow && isNeededToReplaceItself()) {
         giveUp(local.self() + " is slower than the others");
+      } else if (isOutranked()) {
+        giveUp("the group has begun a later era");
       } else if (owesEra()) {
         giveUp("the host requires a new era");
       } else if (sequencer.mustResign()) {
@@ -236,6 +238,11 @@ final class PhaseMachine {
         flush(Flush.Intent.coldStart(local.location().latest().replicas()));
       }
     }
+  }
+
+  /** Old disks may have formed this view while cut off. Its host refuses all its requests. */
+  private boolean isOutranked() {
+    return local.location().assignment().lineup().era() > local.state().promised().era();
   }
 
   private boolean owesEra() {

@@ -8,12 +8,13 @@ import io.viewq.cluster.topology.MapChange;
 import io.viewq.cluster.topology.Proposal;
 import io.viewq.cluster.topology.ProposalResult;
 import io.viewq.cluster.topology.Topology;
+import io.viewq.group.Clock;
 import io.viewq.group.Era;
 import io.viewq.node.directory.MapSource;
 import java.util.concurrent.CompletableFuture;
 
 /** Gets one group's new eras from the directory. */
-record EraRequests(MapSource directory, int group) {
+record EraRequests(MapSource directory, int group, Clock clock) {
   CompletableFuture<Era> ask(Era.Request request) {
     Topology map = directory.map();
     if (group == map.directory()) {
@@ -30,7 +31,12 @@ record EraRequests(MapSource directory, int group) {
                               ? level + ": " + reason
                               : level));
     }
-    long era = Math.max(request.least(), map.group(group).era() + 1);
+    long era =
+        Math.max(
+            request.least(),
+            request.purpose() == Era.Purpose.ORDINARY
+                ? map.group(group).era() + 1
+                : EraGrant.leastAfterLoss(map, group, clock.wallMillis() / 1_000));
     long ordinaryEra = request.purpose() == Era.Purpose.ORDINARY ? era : 0;
     var grant =
         new MapChange.Grant(

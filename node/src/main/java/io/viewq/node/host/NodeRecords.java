@@ -10,7 +10,9 @@ import io.viewq.node.directory.Register;
 import io.viewq.rows.Store;
 import io.viewq.storage.OutrankedCopies.Filler;
 import java.util.List;
+import io.viewq.state.tasks.WallClock;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
@@ -33,7 +35,14 @@ record NodeRecords(HostContext node, int group) implements HostRecords {
 
   @Override
   public CompletableFuture<Era> newEra(Era.Request request) {
-    return new EraRequests(node.directory(), group).ask(request);
+    return new EraRequests(node.directory(), group, node.clock()).ask(request);
+  }
+
+  @Override
+  public OptionalLong storedWallLeadMillis() {
+    return group == node.cluster().directory()
+        ? OptionalLong.empty()
+        : WallClock.leadIn(node.storage().store(group), node.cluster().keepFinished().toMillis());
   }
 
   @Override

@@ -240,8 +240,7 @@ final class ForgottenScenariosTest {
   }
 
   @Test
-  @KnownIssue("a view that formed before its nodes heard of the later era is never ended")
-  void aGroupThatOldDisksFormAgainAfterItsRecoveryLooksReadyAndRefusesAll() {
+  void aGroupThatOldDisksFormAgainAfterItsRecoveryWaitsAndCanBeRecovered() {
     story = new DirectoryStory(new World(1, Trace.Printing.NONE), 3, List.of("", "east"), 3);
     machines = story.machines;
     operator = story.operator;
@@ -269,11 +268,7 @@ final class ForgottenScenariosTest {
     machines.reunite();
     machines.runFor(15_000);
 
-    assertThat(operator.replicasOf(0)).hasSize(3).allMatch(it -> it.status().ready());
-    assertThat(seats).noneMatch(ForgottenScenariosTest::servesSharedGroup);
-    seats.forEach(Node::crash);
-    seats.forEach(Node::start);
-    machines.runFor(5_000);
+    assertThat(operator.replicasOf(0)).hasSize(3).noneMatch(it -> it.status().ready());
     operator.recoverDirectory();
     story.recoverGroups();
     machines.runFor(5_000);

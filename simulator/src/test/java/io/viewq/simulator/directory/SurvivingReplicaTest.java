@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.viewq.api.backend.Backend.ReplicaState;
 import io.viewq.cluster.topology.Fence;
 import io.viewq.cluster.topology.MapChange;
+import io.viewq.group.Checkpoint;
 import io.viewq.simulator.cluster.Node;
 import io.viewq.simulator.core.Trace;
 import io.viewq.simulator.core.World;
@@ -15,7 +16,7 @@ import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
-/** A site is lost in a switch, when its group has one seat at the host. */
+/** What a promotion makes of what is left at the host: one seat of a switch, or only copies. */
 final class SurvivingReplicaTest {
   private static final String ZONE = SITE + "-dock";
 
@@ -49,6 +50,19 @@ final class SurvivingReplicaTest {
 
     assertThat(story.latest(fence).group(group).orElseThrow().keptTo()).isEqualTo(stablePosition);
     story.requireKeptAsTold(fence);
+  }
+
+  @Test
+  void aPromotionFromCopiesAloneCountsTheOutageTowardsTheRetryWindow() {
+    story.addStandby(REPLICAS);
+    assertThat(story.awaitCopied()).isNotEmpty();
+    story.machinesAt(SITE).forEach(Node::wipe);
+    machines.runFor(60_000);
+
+    story.recover(story.promote(HOST).orElseThrow());
+
+    Checkpoint first = replicaAt(seatAtHost().orElseThrow()).delivered();
+    assertThat(first.elapsedMillis() - first.timeMillis()).isBetween(59_000L, 80_000L);
   }
 
   private boolean hasTail(Node node) {

@@ -18,7 +18,9 @@ import io.viewq.protocol.wire.TaskState;
 import io.viewq.simulator.clients.Call;
 import io.viewq.simulator.clients.Queues;
 import io.viewq.simulator.cluster.Interception;
+import io.viewq.group.flush.Consent;
 import java.time.Duration;
+import java.util.stream.Stream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -64,6 +66,23 @@ final class RetryWindowScenariosTest extends DeviceStory {
 
     assertThat(snapshotsInstalledOn(C)).hasSize(1);
     assertTheEdge();
+  }
+
+  @Test
+  void afterARecoveryFromOneDisk() {
+    story.runFor(Duration.ofSeconds(1));
+    story.dismissCheckers();
+    story.reboot(ALL);
+    Stream.of(ALL).filter(it -> !it.equals(B)).forEach(story::wipe);
+    story.runFor(Duration.ofMinutes(9));
+    story.start(ALL);
+    story.runFor(Duration.ofSeconds(3));
+    assertThat(story.node(B).recover(0, Consent.TO_NEWEST_LOG)).isTrue();
+
+    runTo(claimedAt.plus(JUST_INSIDE));
+    assertThat(story.resend(claim, A).getReplayed()).isTrue();
+    runTo(claimedAt.plus(JUST_OUTSIDE));
+    assertThat(story.resend(claim, A).hasFailure()).isTrue();
   }
 
   @Test

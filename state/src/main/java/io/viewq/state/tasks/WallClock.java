@@ -4,7 +4,9 @@ import io.viewq.rows.RowReader;
 import io.viewq.rows.RowWriter;
 import java.util.ArrayList;
 import java.util.Comparator;
+import io.viewq.rows.Store;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.stream.IntStream;
 
 /**
@@ -40,6 +42,12 @@ public final class WallClock {
 
   WallClock(Ledger ledger) {
     this.ledger = ledger;
+  }
+
+  /** Returns wall time minus elapsed time, as a group's store has it. */
+  public static OptionalLong leadIn(Store store, long keepFinishedMillis) {
+    WallClock stored = new Ledger(store, keepFinishedMillis).wallClock;
+    return stored.isSet() ? OptionalLong.of(stored.offsetMillis) : OptionalLong.empty();
   }
 
   /** Returns wall time minus group time, or {@link #NO_OFFSET}. */
