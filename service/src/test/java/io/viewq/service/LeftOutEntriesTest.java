@@ -31,7 +31,7 @@ class LeftOutEntriesTest extends GroupScenario {
     LeftOutEntries leftOut = b.leaveOutTheRest(new FakeZoneSource());
 
     List<String> events = new ArrayList<>();
-    leftOut.forEachEvent(it -> events.add(it.getKind() + " " + it.getTask()));
+    leftOut.forEachEvent(it -> events.add(it.getKind().name() + " " + it.getTask()));
     assertThat(events).containsExactly("CLAIMED kept", "COMPLETED kept", "ENQUEUED new");
     assertThat(leftOut.settings()).singleElement().matches(it -> it.change().getPaused());
     assertThat(leftOut.keptPosition()).isEqualTo(kept.position());

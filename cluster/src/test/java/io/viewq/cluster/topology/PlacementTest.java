@@ -4,7 +4,9 @@ import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.viewq.group.Epoch;
 import io.viewq.group.NodeId;
+import io.viewq.protocol.testing.KnownIssue;
 import java.util.Collections;
 import java.util.IntSummaryStatistics;
 import java.util.List;
@@ -15,6 +17,17 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class PlacementTest {
+  @Test
+  @KnownIssue("a restored cluster takes its era from the clock, and cannot learn of a later one")
+  void aReseatingSoonAfterAnotherEraPutsTokensAheadOfThoseOfARestore() {
+    long date = 1_800_000_000;
+    List<NodeId> seats = List.of(new NodeId(1));
+
+    long reseated = Placement.at(seats).reseated(seats, /* lastEra= */ date - 60).leastEra();
+
+    assertThat(Epoch.NONE.nextEra(1_000 * (date + 60))).isLessThan(reseated);
+  }
+
   @ParameterizedTest
   @CsvSource({"1,64,1", "3,64,3", "4,7,3", "5,64,5", "5,1,5", "7,8,5", "64,64,5", "1000,640,5"})
   void aNewClusterIsEven(int nodes, int groups, int replicas) {

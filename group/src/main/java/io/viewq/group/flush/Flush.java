@@ -314,7 +314,14 @@ public final class Flush {
   private Sequencer install(Cut cut) {
     Invariant.check(log.last() == cut.log().last(), "the log goes on after %s", cut);
     long downtimeMillis =
-        local.groupClock().carryOver(epoch, log, answers.values(), cut.lineup().majority(), cut.cause() == Cause.RECOVERED);
+        local
+            .groupClock()
+            .carryOver(
+                epoch,
+                log,
+                answers.values(),
+                cut.lineup().majority(),
+                cut.cause() == Cause.RECOVERED);
     if (cut.keptIndex() < log.last()) {
       log.dropUnstable();
     }

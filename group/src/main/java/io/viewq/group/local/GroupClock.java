@@ -152,7 +152,8 @@ public final class GroupClock {
    * @param isRecovery whether most replicas may have lost their clocks with their disks
    * @return the new epoch's {@link View#downtimeMillis}
    */
-  public long carryOver(Epoch next, GroupLog adopted, Collection<Answer> answers, int majority, boolean isRecovery) {
+  public long carryOver(
+      Epoch next, GroupLog adopted, Collection<Answer> answers, int majority, boolean isRecovery) {
     Epoch previous = adopted.outline().end().epoch();
     long timeMillis = adopted.lastTimeMillis();
     long servedMillis = NEVER;
@@ -179,7 +180,8 @@ public final class GroupClock {
     elapsed.removeIf(it -> it.epoch().equals(Epoch.NONE));
     if (isRecovery && elapsed.isEmpty()) {
       // A standby's copy has never followed a sequencer.
-      elapsed.add(new Reading(storedAnchor.epoch(), clock.wallMillis() - storedAnchor.offsetMillis()));
+      elapsed.add(
+          new Reading(storedAnchor.epoch(), clock.wallMillis() - storedAnchor.offsetMillis()));
     }
     int witnesses = isRecovery ? Math.min(majority, elapsed.size()) : majority;
     long missedMillis =

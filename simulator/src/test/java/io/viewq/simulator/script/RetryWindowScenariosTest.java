@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.viewq.group.NodeId;
 import io.viewq.group.View;
+import io.viewq.group.flush.Consent;
 import io.viewq.group.message.Message;
 import io.viewq.protocol.testing.KnownIssue;
 import io.viewq.protocol.wire.ErrorCode;
@@ -18,9 +19,7 @@ import io.viewq.protocol.wire.TaskState;
 import io.viewq.simulator.clients.Call;
 import io.viewq.simulator.clients.Queues;
 import io.viewq.simulator.cluster.Interception;
-import io.viewq.group.flush.Consent;
 import java.time.Duration;
-import java.util.stream.Stream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;

@@ -2,9 +2,9 @@ package io.viewq.state.tasks;
 
 import io.viewq.rows.RowReader;
 import io.viewq.rows.RowWriter;
+import io.viewq.rows.Store;
 import java.util.ArrayList;
 import java.util.Comparator;
-import io.viewq.rows.Store;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.stream.IntStream;
