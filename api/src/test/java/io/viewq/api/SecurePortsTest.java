@@ -192,7 +192,7 @@ class SecurePortsTest {
 
     for (String name : List.of("robot-1", "robot-2")) {
       https().send(waitingClaim(TokenGrant.of(Role.DEVICE, name)));
-      assertThat(node.backend.nextCall().request().toString()).contains(name);
+      assertThat(node.backend.nextCall().request().getActingAs()).isEqualTo(name);
     }
     assertThatThrownBy(() -> https().get("/live")).isInstanceOf(IOException.class);
   }

@@ -49,7 +49,7 @@ enum AdminPath {
   }
 
   private boolean matches(List<String> path) {
-    return pattern.endsWith("/*") && !path.isEmpty()
+    return (pattern.endsWith("/*") && !path.isEmpty())
         ? pattern.equals(String.join("/", path.subList(0, path.size() - 1)) + "/*")
         : pattern.equals(String.join("/", path));
   }

@@ -123,8 +123,8 @@ final class AdminRoutes {
           case DIRECTORY_OR_A_GROUP -> TokenCheck.anywhere(bearer, backend, JUDGE_PATIENCE);
         };
     return taken
-        .handle((_, failure) -> failure == null ? work.get() : completedFuture(refusalFor(failure)))
-        .thenCompose(response -> response);
+        .handle((_, failure) -> Optional.ofNullable(failure).map(AdminRoutes::refusalFor))
+        .thenCompose(refusal -> refusal.map(CompletableFuture::completedFuture).orElseGet(work));
   }
 
   private static Response refusalFor(Throwable failure) {
