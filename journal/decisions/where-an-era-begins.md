@@ -22,7 +22,7 @@ The last is the only one without a wrong answer or a silent loss. Sessions and f
 
 - **A majority of the roster's disks keeps the tail.** The first draft dropped it in every recovery. But three intact disks of five, after a power cut, also need `recover`. They hold all that was acknowledged, and any epoch that replaced their tail would show on one of them. Dropping would there have lost work that 0.5.0 kept. An old image among them can defeat this, as it can a full-roster flush, and guarantee 7 says so.
 - **Unstable views go too,** with no copy. Their positions would otherwise count as kept, and `gap` would pass over the old side's operations at those positions.
-- **The note is written after 100 ms without a newly stable entry.** A trial used two ticks of 10 ms. The longer wait spares a group with over ten entries a second any note.
+- **The note is written after one whole tick of 10 ms without a newly stable entry.** The first draft waited 100 ms, to spare a group with over ten entries a second any note. On real processes, a node that was killed just after a confirmed enqueue then left that task out.
 - **The list is made once, on the copy that is set aside,** by a second state machine that never writes back. Replaying on the live store would have spared the copy, but large results are spilled ahead of the checkpoint, under keys that the new era would use.
 - **It goes to files on the node,** not to an `--export` of the command. So an operator cannot miss it by forgetting an option, or by a command that is killed, and a promotion gets it too. `status` names the files until they are deleted.
 

@@ -206,7 +206,8 @@ public final class Replica implements Group {
 
   /**
    * Takes the place of a tick and its drain, if the replica has nothing under way, or only follows.
-   * It only notes the time, so that the next event does not find the clock behind.
+   * It only notes the time, so that the next event does not find the clock behind, and what is
+   * stable.
    *
    * @return false, with nothing done, if the replica needs the tick
    */
@@ -215,6 +216,7 @@ public final class Replica implements Group {
       return false;
     }
     noteTime();
+    stableNotes.tick();
     return true;
   }
 

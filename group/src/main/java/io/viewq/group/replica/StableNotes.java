@@ -9,13 +9,9 @@ import io.viewq.group.log.Entry;
  * restart would keep each group's last entry in memory, however large they all are.
  */
 final class StableNotes {
-  /** A group that is any busier has its entries say it, and writes no notes for this. */
-  private static final long IDLE_MILLIS = 100;
-
   private final Local local;
   private long unnotedBytes;
   private long stableAtLastTick;
-  private long advancedAt;
 
   StableNotes(Local local) {
     this.local = local;
@@ -28,11 +24,11 @@ final class StableNotes {
     }
   }
 
+  /** Waits for a whole tick without news, since a busier group's next entry says the same. */
   void tick() {
     if (local.log().stable() != stableAtLastTick) {
       stableAtLastTick = local.log().stable();
-      advancedAt = local.awake().now();
-    } else if (unnotedBytes > 0 && local.awake().since(advancedAt) >= IDLE_MILLIS) {
+    } else if (unnotedBytes > 0) {
       note();
     }
   }

@@ -80,7 +80,7 @@ final class DoubtfulTailScenariosTest extends DeviceStory {
   @Test
   void anIdleGroupKeepsItsLastWriteThroughAPowerCut() {
     enqueue(A, "last");
-    story.runFor(ofMillis(500));
+    story.runFor(ofMillis(80));
     story.reboot(ALL);
     story.wipe(A, C, D, E);
     story.start(ALL);
