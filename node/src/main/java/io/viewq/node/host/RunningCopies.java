@@ -386,22 +386,17 @@ public final class RunningCopies {
   private void fork(int parent, int child, Checkpoint at, Consumer<Changes> childRows) {
     if (Fences.needsFork(map, node.self(), child)) {
       // No other node may have those rows, so this one forks even without a prepared copy.
-      create(
-          parent,
-          child,
-          at,
-          childRows,
-          () -> {
-            running.release(child);
-            onHandedOver.accept(child);
-          });
+      // The parent purges them next, so only the child's own rows can excuse the fork.
+      if (!forkForReplica(parent, child, at, childRows) && !hasRows(child)) {
+        var _ = forkForReplica(parent, ForgottenForks.spareNumberFor(child), at, childRows);
+      }
       return;
     }
     OptionalLong completeAtMillis = forkable.get(child);
     if (completeAtMillis == null || !node.storage().forks().prepare(parent, child)) {
       return;
     }
-    create(
+    var _ = create(
         parent,
         child,
         at,
@@ -412,14 +407,32 @@ public final class RunningCopies {
         });
   }
 
-  private void create(
+  private boolean forkForReplica(
+      int parent, int number, Checkpoint at, Consumer<Changes> childRows) {
+    return create(
+        parent,
+        number,
+        at,
+        childRows,
+        () -> {
+          running.release(number);
+          onHandedOver.accept(number);
+        });
+  }
+
+  private boolean hasRows(int group) {
+    return node.storage().store(group).checkpoint().index() > 0;
+  }
+
+  /** Returns false if that group's store is in use, or has rows. */
+  private boolean create(
       int parent, int child, Checkpoint at, Consumer<Changes> childRows, Runnable made) {
     if (!running.reserve(child)) {
-      return;
+      return false;
     }
-    if (node.storage().store(child).checkpoint().index() > 0) {
+    if (hasRows(child)) {
       running.release(child);
-      return;
+      return false;
     }
     forking.put(child, parent);
     then(
@@ -430,6 +443,7 @@ public final class RunningCopies {
           LOG.info("the standby has split group {} off its copy of group {}", child, parent);
           made.run();
         });
+    return true;
   }
 
   private Optional<StandbyContext.Donor> replicaAsDonor(int number) {

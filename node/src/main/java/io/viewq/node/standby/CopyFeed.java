@@ -258,7 +258,8 @@ final class CopyFeed {
   }
 
   private void follow(CopyTransfer current) {
-    if (kept.obstacle().isPresent() || (current.source().isAtSite() && !isPulling())) {
+    if (kept.obstacle().isPresent()
+        || (current.source().isAtSite() && (!isPulling() || hasKeeperOvertaken(current)))) {
       current.abandon();
     } else if (link.isAsking()) {
       return;
@@ -278,6 +279,18 @@ final class CopyFeed {
           clock.monotonicMillis() + (hasFailed ? REST_MILLIS : isInstalled ? 0 : POLL_MILLIS);
       refusedDonor = isInstalled ? null : current.source().node();
     }
+  }
+
+  /**
+   * Whether another keeper has turned up with a copy, as a replica does that leaves in a switch.
+   * That one is near, and outlives the place that the snapshot comes from.
+   */
+  private boolean hasKeeperOvertaken(CopyTransfer current) {
+    return keepers
+        .best(kept.group())
+        .map(it -> it.held().end())
+        .filter(end -> end.isAfter(copy.end()) && (copy.isEmpty() || end.index() >= current.index()))
+        .isPresent();
   }
 
   private boolean isProbeDue() {

@@ -208,6 +208,11 @@ public final class Node {
     return map.version() >= cluster.registry().version();
   }
 
+  /** Returns its stores, whether or not it is running. */
+  public List<MemoryStore> states() {
+    return stores.present();
+  }
+
   public SimulatedDisk disk() {
     return disk;
   }

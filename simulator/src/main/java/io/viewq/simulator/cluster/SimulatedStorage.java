@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import io.viewq.rows.DiskRoom;
+import io.viewq.rows.MemoryStore;
 import io.viewq.rows.Store;
 import io.viewq.simulator.observe.Observation;
 import io.viewq.simulator.observe.Observation.Erased;
@@ -105,7 +106,9 @@ final class SimulatedStorage implements NodeDisk, DiskSpace {
     }
     storing.execute(
         () -> {
+          Store state = node.stores.of(group);
           node.stores.erase(group);
+          node.world.report(new Observation.StateDropped(new ReplicaId(node.id(), group), state));
           done.complete(null);
         });
   }
@@ -118,7 +121,7 @@ final class SimulatedStorage implements NodeDisk, DiskSpace {
     return flushed;
   }
 
-  /** No copy is kept, since nothing would read it. */
+  /** The copy goes to the checkers. Without the real directory, snapshots are too slow to wait for. */
   @Override
   public CompletableFuture<String> setAside(
       int group, OutrankedCopies.Filler state, List<byte[]> undelivered) {
@@ -126,6 +129,12 @@ final class SimulatedStorage implements NodeDisk, DiskSpace {
     storing.execute(
         () -> {
           if (node.canSetAside) {
+            if (node.hasFiles()) {
+              Store rows = new MemoryStore();
+              state.fill(rows);
+              node.world.report(
+                  new Observation.StateSetAside(new ReplicaId(node.id(), group), rows));
+            }
             if (requireNonNull(node.process()).replicas.isCopy(group)) {
               node.world.report(new Observation.CopySetAside(new ReplicaId(node.id(), group)));
             }

@@ -99,6 +99,11 @@ final class Stores implements SavedState {
     durable.set(group, new MemoryStore());
   }
 
+  /** Returns what a running process has, or else what the next would find. */
+  List<MemoryStore> present() {
+    return List.copyOf(live.isEmpty() ? durable : live);
+  }
+
   List<MemoryStore> image() {
     return List.copyOf(durable);
   }

@@ -61,11 +61,13 @@ final class DirectoryStory {
     Cluster cluster = new Cluster(world, setup);
     cluster.nodes().forEach(machine -> machine.install(Program.CURRENT));
     machines = new Machines(world, cluster);
-    operator = new Operator(machines, setup.config());
+    CustodyChecker custody = new CustodyChecker(machines);
+    operator = new Operator(machines, setup.config(), custody);
     owners = new SingleOwnerChecker(machines);
     probes = new ZoneProbes(machines, FIRST_ZONES, owners);
     world.watch(new Narrator(world.trace()));
     world.watch(owners);
+    world.watch(custody);
     world.watch(new NumbersChecker(cluster));
     probes.start();
     operator.found();

@@ -47,13 +47,15 @@ final class Operator {
 
   private final Machines machines;
   private final ClusterConfig cluster;
+  private final CustodyChecker custody;
 
   /** By machine, the groups that were discarded without a majority. */
   private final Map<NodeId, List<Integer>> withoutLastTasks = new HashMap<>();
 
   private final Set<Address> discarded = new HashSet<>();
 
-  Operator(Machines machines, ClusterConfig cluster) {
+  Operator(Machines machines, ClusterConfig cluster, CustodyChecker custody) {
+    this.custody = custody;
     this.machines = machines;
     this.cluster = cluster;
   }
@@ -118,6 +120,7 @@ final class Operator {
   Optional<Topology> change(MapChange change) {
     AtomicReference<ProposalResult> result = new AtomicReference<>();
     Proposal proposal = new Proposal(change, /* dryRun= */ false, /* force= */ true);
+    custody.proposing(change, map());
     machines.poll(
         PROPOSAL_MILLIS,
         () -> {
@@ -127,6 +130,9 @@ final class Operator {
                   .orElse(new ProposalResult.Unavailable()));
           return !(result.get() instanceof ProposalResult.Unavailable);
         });
+    if (result.get() instanceof ProposalResult.Refused) {
+      custody.refused(change);
+    }
     String name = change.getClass().getSimpleName();
     Optional<Topology> made =
         result.get() instanceof ProposalResult.Accepted(Topology map)

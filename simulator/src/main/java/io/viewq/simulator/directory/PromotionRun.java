@@ -9,6 +9,7 @@ import io.viewq.cluster.topology.Fence;
 import io.viewq.cluster.topology.Fences;
 import io.viewq.cluster.topology.MapChange;
 import io.viewq.cluster.topology.Site;
+import io.viewq.cluster.topology.Standby;
 import io.viewq.cluster.topology.Standbys;
 import io.viewq.cluster.topology.Topology;
 import io.viewq.group.NodeId;
@@ -81,6 +82,9 @@ public final class PromotionRun {
       old.forEach(isDestroyed ? Node::wipe : Node::reboot);
     }
     disturb();
+    if (dice.chance(0.15)) {
+      var _ = recountKeepers();
+    }
     machines.runFor(dice.spread(10, 10_000));
 
     Optional<OldCopies> forgetful =
@@ -270,18 +274,28 @@ public final class PromotionRun {
     story.story.disturb(dice);
   }
 
+  private boolean recountKeepers() {
+    Standby standby = Standbys.of(operator.map(), SITE).orElseThrow();
+    return operator
+        .change(
+            new MapChange.AddStandby(
+                SITE, standby.host(), standby.mbit(), dice.between(1, REPLICAS)))
+        .isPresent();
+  }
+
   /** The last may still be under way afterwards. */
   private void change(int count) {
     for (int left = count; left > 0; left--) {
       Topology map = operator.map();
       String site = dice.pick(map.sites().stream().map(Site::name).toList());
       boolean isMade =
-          switch (dice.between(0, 6)) {
+          switch (dice.between(0, 7)) {
             case 0 -> story.move(dice.pick(story.story.zones()), dice.chance(0.7) ? SITE : site);
             case 1 -> story.move(SITE + "-dock", dice.chance(0.5) ? site : "");
             case 2 -> operator.halve(dice.pick(Standbys.groupsOf(map, SITE)), dice.between(1, 9));
             case 3 -> operator.replace(dice.pick(map.stayingAt(site)));
             case 4 -> operator.add(dice.chance(0.5) ? SITE : HOST, 1);
+            case 5 -> recountKeepers();
             default ->
                 operator
                     .change(

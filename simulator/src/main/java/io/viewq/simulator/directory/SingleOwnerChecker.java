@@ -31,7 +31,8 @@ final class SingleOwnerChecker implements Observer {
   record Written(
       String zone, String id, NodeId machine, int side, int group, long era, int period) {}
 
-  private static final Pattern TASK = Pattern.compile("task-\\d+\\.");
+  /** Matches the ids that {@link ZoneProbes} gives its tasks. */
+  static final Pattern TASK = Pattern.compile("task-\\d+\\.");
 
   private final Machines machines;
 

@@ -1,5 +1,7 @@
 package io.viewq.simulator.disk;
 
+import static java.util.stream.Collectors.joining;
+
 import io.viewq.simulator.disk.NameChange.Binding;
 import io.viewq.storage.disk.Disk;
 import io.viewq.storage.disk.DiskFile;
@@ -117,6 +119,11 @@ public final class SimulatedDisk implements Disk {
   /** Copies what programs see now, synced or not. */
   public Image image() {
     return new Image(root.copy());
+  }
+
+  /** Returns all its files' bytes, each as one character. */
+  public String contents() {
+    return files().values().stream().map(SimulatedFile::contents).collect(joining("\n"));
   }
 
   /** Puts an image back, which can be done any number of times. */

@@ -1,5 +1,7 @@
 package io.viewq.simulator.disk;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import java.io.EOFException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -19,6 +21,10 @@ final class SimulatedFile implements Inode {
 
   /** The sectors that take space. The others are holes. */
   private final BitSet written = new BitSet();
+
+  String contents() {
+    return new String(bytes, 0, usedBytes(), ISO_8859_1);
+  }
 
   long size() {
     return size;

@@ -10,6 +10,7 @@ import io.viewq.group.Wish;
 import io.viewq.protocol.Replies;
 import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.protocol.wire.Reply;
+import io.viewq.rows.Store;
 import io.viewq.state.zones.ZoneSet;
 import java.util.List;
 import java.util.Optional;
@@ -43,6 +44,12 @@ public sealed interface Observation {
 
   /** A departed replica's journal is gone from its disk. */
   record Erased(ReplicaId replica) implements Observation {}
+
+  /** A machine has erased that state of a replica or a copy. */
+  record StateDropped(ReplicaId replica, Store state) implements Observation {}
+
+  /** A machine that runs the real directory has set that state aside. */
+  record StateSetAside(ReplicaId replica, Store state) implements Observation {}
 
   /** A node rebooted, so nothing vouches for what it has stored. */
   record ProofLost(NodeId node) implements Observation {}

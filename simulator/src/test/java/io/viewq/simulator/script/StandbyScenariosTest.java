@@ -224,6 +224,23 @@ final class StandbyScenariosTest {
   }
 
   @Test
+  void aFirstSnapshotFromALostSiteGivesWayToAKeeperThatReturns() {
+    enqueue(200);
+    addStandby(1);
+    story.crash(D, E, F);
+    story.node(D).wipe();
+    int chunks = story.seen(CopyWroteChunk.class).size();
+    story.start(D);
+    story.runUntil("it has begun", () -> story.seen(CopyWroteChunk.class).size() > chunks);
+    story.crash(A, B, C);
+
+    story.start(E);
+
+    story.runUntil("it is whole", () -> standby.stateOf(D, GROUP).orElseThrow().isWhole());
+    story.finish();
+  }
+
+  @Test
   void aSplitInTheGapIsRepeatedOnTheParentsCopy() {
     addStandby(1);
     cutTheUplink();
