@@ -70,6 +70,9 @@ class PromoteTest extends InProcessClusterScenario {
         .contains("n4")
         .doesNotContain("viewq restore");
     assertThat(succeed(cluster.viewq(replace)).out()).as("a repeat").doesNotContain("n5");
+    assertThat(succeed(cluster.viewq("cluster remove n2")).out())
+        .contains("viewq standby discard wh01")
+        .doesNotContain("delete");
     assertThat(cluster.readyIn("wh01-a", 3)).isOne();
   }
 

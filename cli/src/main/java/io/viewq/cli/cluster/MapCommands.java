@@ -84,7 +84,8 @@ final class MapCommands {
   static final class WaitCommand extends DirectoryCommand {
     @Override
     void run(DirectoryClient directory) throws IOException, InterruptedException {
-      conclude(awaitSettled(directory, newest(directory).version()), MapText.SETTLED);
+      Topology settled = awaitSettled(directory, newest(directory).version());
+      conclude(settled, MapText.settled(settled));
     }
   }
 

@@ -1,14 +1,19 @@
 package io.viewq.cli.cluster;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 
 import io.viewq.admin.map.Layout;
 import io.viewq.cli.text.Table;
+import io.viewq.cluster.topology.Fences;
 import io.viewq.cluster.topology.GroupSplit;
 import io.viewq.cluster.topology.Member;
 import io.viewq.cluster.topology.Placement;
 import io.viewq.cluster.topology.PlannedSite;
+import io.viewq.cluster.topology.Site;
 import io.viewq.cluster.topology.SplitLineage;
+import io.viewq.cluster.topology.Standby;
+import io.viewq.cluster.topology.Standbys;
 import io.viewq.cluster.topology.Topology;
 import io.viewq.group.Lineup;
 import io.viewq.group.NodeId;
@@ -18,15 +23,33 @@ import java.util.Optional;
 
 /** Prints the cluster's map for people. */
 final class MapText {
-  static final String SETTLED = "All replicas are in place.";
-
   private static final int NAMES_LISTED = 5;
 
   private MapText() {}
 
+  static String settled(Topology map) {
+    return "All replicas are in place." + oldDataIn(map);
+  }
+
+  /** Names the nodes that are being emptied, and whose disks must be kept all the same. */
+  static String oldDataIn(Topology map) {
+    return map.sites().stream().map(site -> oldDataOf(site.name(), map)).collect(joining());
+  }
+
+  private static String oldDataOf(String site, Topology map) {
+    List<NodeId> emptied =
+        Fences.nodesWithOldData(map, site).stream()
+            .filter(node -> map.find(node).filter(it -> !it.takesReplicas()).isPresent())
+            .toList();
+    return emptied.isEmpty()
+        ? ""
+        : " Old data of %s may be on %s. Any node that has it stays in the cluster, and is needed, until 'viewq standby discard %1$s'."
+            .formatted(site, list(emptied));
+  }
+
   static String progress(Topology map) {
     if (map.isSettled()) {
-      return SETTLED;
+      return settled(map);
     }
     long underWay = map.groups().stream().filter(group -> !group.assignment().isSettled()).count();
     List<NodeId> absent =
@@ -41,7 +64,14 @@ final class MapText {
             .limit(NAMES_LISTED)
             .map(split -> stepOf(split, map))
             .collect(joining())
+        + Standbys.beingFilled(map).stream().map(MapText::stepOfStandby).collect(joining())
         + (absent.isEmpty() ? "" : " Waiting for %s to start.".formatted(list(absent)));
+  }
+
+  private static String stepOfStandby(Site site) {
+    Standby standby = requireNonNull(site.standby());
+    return " The copies of %s stay on %s until there are as recent ones on %s."
+        .formatted(site.name(), list(standby.former()), list(standby.awaited()));
   }
 
   private static String stepOf(String site, Topology map) {

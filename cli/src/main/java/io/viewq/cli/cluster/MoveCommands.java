@@ -27,7 +27,7 @@ final class MoveCommands {
 
     /** Says what has been achieved, given the map in which all has moved. */
     String achievement(Topology settled) {
-      return MapText.SETTLED;
+      return MapText.settled(settled);
     }
 
     @Override
@@ -74,7 +74,7 @@ final class MoveCommands {
     @Override
     String achievement(Topology settled) {
       requireNone(node -> settled.find(node).filter(Member::takesReplicas).isPresent());
-      return "No group needs %s now.".formatted(names());
+      return "No group needs %s now.".formatted(names()) + MapText.oldDataIn(settled);
     }
   }
 
@@ -97,7 +97,11 @@ final class MoveCommands {
 
     @Override
     String achievement(Topology settled) {
-      requireNone(node -> settled.find(node).isPresent());
+      requireNone(
+          node -> settled.find(node).filter(it -> it.state() != Member.State.LEAVING).isPresent());
+      if (nodes().stream().anyMatch(node -> settled.find(node).isPresent())) {
+        return "No group needs %s now.".formatted(names()) + MapText.oldDataIn(settled);
+      }
       return "Removed %s. Stop a removed node, and delete its directory and its data."
           .formatted(names());
     }

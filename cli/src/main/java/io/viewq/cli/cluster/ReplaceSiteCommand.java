@@ -133,8 +133,7 @@ final class ReplaceSiteCommand extends ArrivalCommands.ArrivalCommand {
 
   private String risk(Topology plan) {
     if (SiteLoss.reseatedGroups(before, plan).isEmpty()) {
-      return "No group loses its majority. 'viewq standby gap' can no longer read what the old nodes of %s have."
-          .formatted(site);
+      return "No group loses its majority." + MapText.oldDataIn(plan);
     }
     return """
       Groups %s are taken from their nodes for good, with all that no backup or other site holds.

@@ -14,6 +14,17 @@ import java.util.SortedSet;
  * <em>same</em> directory has asked for and has then released, and must set aside all else.
  */
 public final class Custody {
+  /**
+   * On what terms a node was last told to keep a copy.
+   *
+   * @param directoryEra that of the directory which said so
+   * @param untilDiscard whether only an operator's word can have ended it
+   */
+  public record Charge(long directoryEra, boolean untilDiscard) {
+    /** That of a copy which no map has asked for since the node's start. */
+    public static final Charge UNKNOWN = new Charge(0, /* untilDiscard= */ false);
+  }
+
   private final Topology map;
   private final NodeId node;
   private final Set<Integer> fed;
@@ -45,6 +56,12 @@ public final class Custody {
     return Fences.siteKeeping(map, group).isPresent();
   }
 
+  /** Returns the terms on which the map asks for a copy of the group, if it does. */
+  public Optional<Charge> chargeOf(int group) {
+    return Optional.of(new Charge(map.directoryEra(), awaitsDiscard(group)))
+        .filter(it -> it.untilDiscard() || isFed(group));
+  }
+
   /** Whether a replica that leaves the group is to become a copy. */
   public boolean keepsLeaver(int group) {
     return isFed(group)
@@ -67,15 +84,17 @@ public final class Custody {
    * The guard. Says why a copy that the node has no use for may be the last, and so must be set
    * aside before it is deleted.
    *
-   * @param authority the era of the directory that last asked for the copy, or 0 if that is unknown
+   * @param era that of the copy's last entry
    */
-  public Optional<String> doubtAbout(int group, long authority) {
-    if (!map.isPublished() || !map.hasGroup(group) || authority != map.directoryEra()) {
+  public Optional<String> doubtAbout(int group, long era, Charge last) {
+    if (!map.isPublished() || !map.hasGroup(group) || last.directoryEra() != map.directoryEra()) {
       return Optional.of("the directory has not released it, and may have forgotten it");
     } else if (awaitsDiscard(group)) {
       return Optional.of("a promotion cannot use it, and its old data has not been discarded");
     } else if (map.group(group).owesEra()) {
       return Optional.of("the group has lost its replicas, and has yet to be recovered");
+    } else if (!last.untilDiscard() && era < map.group(group).assignment().lineup().era()) {
+      return Optional.of("the group has been recovered since, and may lack some of it");
     }
     return Optional.empty();
   }

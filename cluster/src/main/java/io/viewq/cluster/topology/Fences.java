@@ -59,6 +59,19 @@ public final class Fences {
         .findFirst();
   }
 
+  /** Returns the nodes that may have old data of the site, and stay members until its discard. */
+  public static List<NodeId> nodesWithOldData(Topology map, String site) {
+    if (!keepsOldData(map, site)) {
+      return List.of();
+    }
+    return Stream.concat(
+            of(map, site).stream().filter(Fence::keepsData).flatMap(it -> it.nodes().stream()),
+            Standbys.of(map, site).stream().flatMap(it -> it.former().stream()))
+        .distinct()
+        .sorted()
+        .toList();
+  }
+
   /** Returns the nodes that may have old data of that group. */
   static List<NodeId> nodesKeeping(Topology map, int group) {
     return map.sites().stream()

@@ -60,9 +60,12 @@ final class GroupMoves {
   static Topology advance(Topology map) {
     List<Placement> groups = new GroupMoves(map).begin(map.groups());
     Set<NodeId> hosts =
-        Stream.concat(
+        Stream.of(
                 groups.stream().flatMap(group -> group.assignment().nodes().stream()),
-                Standbys.keepers(map))
+                Standbys.keepers(map),
+                map.sites().stream()
+                    .flatMap(it -> Fences.nodesWithOldData(map, it.name()).stream()))
+            .flatMap(nodes -> nodes)
             .collect(toSet());
     return map.withGroups(groups)
         .withNodes(

@@ -89,6 +89,12 @@ record SiteChanges(ClusterConfig cluster, Editor editor) {
             "the standby of %1$s may have the last copies of its tasks; take 'viewq backup DIR --site %1$s' if you want them, and then run 'viewq standby remove %1$s --force'"
                 .formatted(name));
       }
+      if (site.standby() != null
+          && Standbys.groupsOf(map, name).stream().anyMatch(it -> !map.siteOf(it).equals(name))) {
+        throw new ConfigException(
+            "zones are still leaving %s, and its standby has their copies; run 'viewq cluster wait' first"
+                .formatted(name));
+      }
       if (Placement.without(map.ring(), staying).size() < cluster.replicas()) {
         throw new ConfigException(
             "without %s, fewer than %d nodes would be left for each group's replicas; add another site first"

@@ -231,18 +231,18 @@ public final class Standbys {
     return sitesOf(map).stream().flatMap(site -> requireNonNull(site.standby()).keepers().stream());
   }
 
-  /** Whether no copy is moving to another node, and none keeps a node from being emptied. */
+  /** Whether no switch is under way, and no copy is moving to another node. */
   static boolean areSettled(Topology map) {
-    return sitesOf(map).stream().allMatch(site -> isSettled(map, site));
+    return sitesOf(map).stream().noneMatch(site -> requireNonNull(site.standby()).switching())
+        && beingFilled(map).isEmpty();
   }
 
-  private static boolean isSettled(Topology map, Site site) {
-    Standby standby = requireNonNull(site.standby());
-    // Until a discard, nothing is copied.
-    boolean isIdle = Fences.keepsOldData(map, site.name());
-    return !standby.switching()
-        && standby.former().stream()
-            .allMatch(node -> isIdle && map.find(node).filter(Member::takesReplicas).isPresent());
+  /** Returns the sites whose former keepers wait for heirs. Until a discard, nothing is copied. */
+  public static List<Site> beingFilled(Topology map) {
+    return fedSitesOf(map).stream()
+        .filter(site -> !requireNonNull(site.standby()).switching())
+        .filter(site -> !requireNonNull(site.standby()).former().isEmpty())
+        .toList();
   }
 
   /**

@@ -305,6 +305,30 @@ class PromotionsTest {
   }
 
   @Test
+  void nodesThatWereLeavingStayMembersUntilTheirOldDataIsDiscarded() {
+    nodes(1, 2, 3).forEach(it -> cluster.make(new MapChange.Replace(it, cluster.newAddress())));
+    cluster.make(promote("h"));
+    List.of(2, 3).forEach(group -> recover(group, cluster.map.group(group).leastEra()));
+
+    cluster.settle();
+    assertThat(nodes(1, 2, 3)).allMatch(it -> cluster.map.find(it).isPresent());
+
+    cluster.make(new MapChange.VouchForFence("a", cluster.map.version()));
+    cluster.make(new MapChange.DiscardOldData("a", cluster.map.version()));
+    assertThat(nodes(1, 2, 3)).allMatch(it -> cluster.map.find(it).isEmpty());
+  }
+
+  @Test
+  void newMachinesOfAPromotedSiteLeaveNothingToWaitFor() {
+    cluster.make(promote("h"));
+    List.of(2, 3).forEach(group -> recover(group, cluster.map.group(group).leastEra()));
+
+    cluster.make(new MapChange.ReplaceSite("a", nodes(1, 2, 3), cluster.newcomers("..."))).settle();
+
+    assertThat(Fences.nodesWithOldData(cluster.map, "a")).isEqualTo(nodes(1, 2, 3));
+  }
+
+  @Test
   void aMapFromOutsideMayFenceOnlyGroupsThatItHas() {
     Topology map = cluster.make(promote("h")).map;
     Fence wild =

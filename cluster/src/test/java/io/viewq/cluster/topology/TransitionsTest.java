@@ -126,7 +126,7 @@ class TransitionsTest {
     Topology before = cluster.map;
     MapChange change = row.change().apply(before);
 
-    if (row.outcomes().charAt(stage.ordinal()) == 'x') {
+    if (row.outcomes().charAt(List.of(Stage.values()).indexOf(stage)) == 'x') {
       assertThatThrownBy(() -> cluster.make(change))
           .isInstanceOf(ConfigException.class)
           .message()
@@ -204,6 +204,18 @@ class TransitionsTest {
     cluster.make(new MapChange.MoveZones(List.of("a-dock"), "a")).settle();
 
     assertThat(cluster.map.siteOf(cluster.map.zones().groupOf("a-dock"))).isEqualTo("a");
+  }
+
+  @Test
+  void aSiteIsRemovedOnlyOnceTheZonesThatLeaveItHaveArrived() {
+    MapChange removal = new MapChange.RemoveSite("a", List.of());
+    cluster.make(new MapChange.MoveZones(List.of("a-dock"), "b"));
+    decideSplit();
+    assertThatThrownBy(() -> cluster.make(removal)).hasMessageContaining("still leaving a");
+
+    cluster.settle().make(removal);
+
+    assertThat(Standbys.of(cluster.map, "a")).isEmpty();
   }
 
   private void enter(Stage stage) {

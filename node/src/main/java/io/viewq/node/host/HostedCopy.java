@@ -1,5 +1,6 @@
 package io.viewq.node.host;
 
+import io.viewq.cluster.topology.Custody.Charge;
 import io.viewq.cluster.topology.GroupSplit;
 import io.viewq.group.Application;
 import io.viewq.group.Checkpoint;
@@ -11,7 +12,6 @@ import io.viewq.group.Status;
 import io.viewq.group.View;
 import io.viewq.group.copy.Copy;
 import io.viewq.group.copy.CopySource;
-import io.viewq.group.copy.Fenced;
 import io.viewq.loop.Strand;
 import io.viewq.loop.Workers;
 import io.viewq.loop.Workers.Haste;
@@ -58,7 +58,7 @@ public final class HostedCopy implements KeptCopy {
   private boolean isHeld;
   private @Nullable CompletableFuture<Void> settingAside;
   private long setAsideAtMillis;
-  private long askedForInEra;
+  private Optional<Charge> charge = Optional.empty();
 
   HostedCopy(
       DispatchConfig config,
@@ -176,14 +176,18 @@ public final class HostedCopy implements KeptCopy {
                     "the standby's copy of group {} is set aside in {}: {}", group, place, why));
   }
 
-  /** Notes that a directory of that era has this node keep it. */
-  void noteAskedFor(long directoryEra) {
-    askedForInEra = directoryEra;
+  /** Notes the terms on which a map asks for it. Old data is of no use to a standby. */
+  void noteCharge(Charge latest) {
+    if (latest.untilDiscard() || !copy.isFenced()) {
+      charge = Optional.of(latest);
+    }
   }
 
-  /** Returns the era of the last directory that is known to have asked for it, or 0. */
-  long authority() {
-    return Math.max(askedForInEra, copy.fenced().map(Fenced::authority).orElse(0L));
+  /** Returns the last terms that are known. Only those of a fenced replica outlast a restart. */
+  Charge charge() {
+    return charge
+        .or(() -> copy.fenced().map(it -> new Charge(it.authority(), /* untilDiscard= */ true)))
+        .orElse(Charge.UNKNOWN);
   }
 
   /** Whether its state has all of its log that it ever will. */

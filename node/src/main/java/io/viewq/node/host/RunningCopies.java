@@ -123,7 +123,7 @@ public final class RunningCopies {
   void follow(Topology saved) {
     map = saved;
     custody = new Custody(map, node.self());
-    copies.values().forEach(this::noteAuthority);
+    copies.values().forEach(this::noteCharge);
     prepareForks();
     work.follow(map, copies.values());
     keepTicking();
@@ -238,14 +238,11 @@ public final class RunningCopies {
             workers);
     copies.put(group, copy);
     running.addState(group, HostedState.of(copy));
-    noteAuthority(copy);
+    noteCharge(copy);
   }
 
-  private void noteAuthority(HostedCopy hosted) {
-    if (custody.awaitsDiscard(hosted.group())
-        || (custody.isFed(hosted.group()) && !hosted.copy().isFenced())) {
-      hosted.noteAskedFor(map.directoryEra());
-    }
+  private void noteCharge(HostedCopy hosted) {
+    custody.chargeOf(hosted.group()).ifPresent(hosted::noteCharge);
   }
 
   private void endIfUnwanted(HostedCopy hosted) {
@@ -280,7 +277,10 @@ public final class RunningCopies {
   private void deleteIfSafe(HostedCopy hosted) {
     int group = hosted.group();
     if (hosted.copy().isEmpty()
-        || custody.doubtAbout(group, hosted.authority()).map(hosted::isSetAside).orElse(true)) {
+        || custody
+            .doubtAbout(group, hosted.copy().end().epoch().era(), hosted.charge())
+            .map(hosted::isSetAside)
+            .orElse(true)) {
       stop(hosted, _ -> {}, () -> delete(group));
     }
   }
@@ -396,15 +396,16 @@ public final class RunningCopies {
     if (completeAtMillis == null || !node.storage().forks().prepare(parent, child)) {
       return;
     }
-    var _ = create(
-        parent,
-        child,
-        at,
-        childRows,
-        () -> {
-          start(child, completeAtMillis);
-          work.follow(map, copies.values());
-        });
+    var _ =
+        create(
+            parent,
+            child,
+            at,
+            childRows,
+            () -> {
+              start(child, completeAtMillis);
+              work.follow(map, copies.values());
+            });
   }
 
   private boolean forkForReplica(

@@ -289,7 +289,8 @@ final class CopyFeed {
     return keepers
         .best(kept.group())
         .map(it -> it.held().end())
-        .filter(end -> end.isAfter(copy.end()) && (copy.isEmpty() || end.index() >= current.index()))
+        .filter(
+            end -> end.isAfter(copy.end()) && (copy.isEmpty() || end.index() >= current.index()))
         .isPresent();
   }
 

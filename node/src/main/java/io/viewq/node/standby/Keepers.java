@@ -4,7 +4,7 @@ import static java.util.Comparator.comparing;
 
 import io.viewq.group.Clock;
 import io.viewq.group.NodeId;
-import io.viewq.group.log.Mark;
+import io.viewq.group.copy.Copy;
 import io.viewq.node.standby.StandbyMessage.Held;
 import io.viewq.node.standby.StandbyMessage.Standing;
 import java.util.List;
@@ -28,12 +28,16 @@ final class Keepers {
   /** A puller that has not reached the site for this long lets another try, for as long. */
   private static final int TRIAL_MILLIS = 10_000;
 
+  /** While the site writes, the keepers take turns at being ahead by less than this. */
+  private static final int LEVEL_MILLIS = 1_000;
+
   /** Another keeper's copy, as of a time that is no later than when it said so. */
   record Neighbour(NodeId node, Held held, long toldAtMillis) {}
 
   private static final class Other {
     @Nullable Standing standing;
     long toldAtMillis;
+    long answeredAtMillis = Long.MIN_VALUE;
     long askedAtMillis = Long.MIN_VALUE / 2;
     boolean isAsked;
   }
@@ -101,13 +105,20 @@ final class Keepers {
         .max(comparing((Neighbour it) -> it.held().end()).thenComparingLong(Keepers::completeAt));
   }
 
-  /** Whether that keeper has said, since that time, that it has nothing of the group after that. */
-  boolean hasNoMore(NodeId node, int group, Mark end, long sinceMillis) {
-    Other other = others.get(node);
-    return other != null
-        && other.standing != null
-        && other.toldAtMillis >= sinceMillis
-        && copyOf(node, other, group).filter(it -> it.held().end().isAfter(end)).isEmpty();
+  /**
+   * Whether the copy has what that keeper has of the group. One that is silent may have all that
+   * the site had when it last answered, or at {@code sinceMillis} if that is later.
+   */
+  boolean isLevelWith(NodeId node, int group, Copy own, long sinceMillis) {
+    long ownAtMillis = own.completeAtMillis().orElse(Long.MIN_VALUE);
+    Other other = others.getOrDefault(node, new Other());
+    if (other.standing == null || clock.monotonicMillis() - other.toldAtMillis > LEVEL_MILLIS) {
+      return ownAtMillis >= Math.max(sinceMillis, other.answeredAtMillis);
+    }
+    return copyOf(node, other, group)
+        .filter(it -> it.held().end().isAfter(own.end()))
+        .map(it -> it.held().goal().isPresent() && ownAtMillis >= completeAt(it) - LEVEL_MILLIS)
+        .orElse(true);
   }
 
   private static long completeAt(Neighbour copy) {
@@ -173,6 +184,7 @@ final class Keepers {
           other.isAsked = false;
           other.standing = answered.answer() instanceof Standing standing ? standing : null;
           other.toldAtMillis = nowMillis;
+          other.answeredAtMillis = other.standing == null ? other.answeredAtMillis : nowMillis;
           onNews.run();
         });
   }

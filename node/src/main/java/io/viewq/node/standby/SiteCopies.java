@@ -153,12 +153,10 @@ final class SiteCopies {
         .allMatch(feed -> feed != null && feed.isWhole() && hasCaughtUp(feed.kept()));
   }
 
-  /** A copy can be whole and old. If the site is lost, only the predecessors can tell. */
+  /** A copy can be whole and old, as one is that has just been made from a snapshot. */
   private boolean hasCaughtUp(KeptCopy kept) {
-    return kept.copy().completeAtMillis().orElse(Long.MIN_VALUE) >= awaitedSinceMillis
-        || predecessors.stream()
-            .allMatch(
-                it -> keepers.hasNoMore(it, kept.group(), kept.copy().end(), awaitedSinceMillis));
+    return predecessors.stream()
+        .allMatch(it -> keepers.isLevelWith(it, kept.group(), kept.copy(), awaitedSinceMillis));
   }
 
   /** Each replica keeps its own spool, so that the standby can go on from any of them. */

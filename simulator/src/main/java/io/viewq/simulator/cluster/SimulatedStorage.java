@@ -121,7 +121,9 @@ final class SimulatedStorage implements NodeDisk, DiskSpace {
     return flushed;
   }
 
-  /** The copy goes to the checkers. Without the real directory, snapshots are too slow to wait for. */
+  /**
+   * The copy goes to the checkers. Without the real directory, snapshots are too slow to wait for.
+   */
   @Override
   public CompletableFuture<String> setAside(
       int group, OutrankedCopies.Filler state, List<byte[]> undelivered) {

@@ -51,7 +51,8 @@ final class CustodyChecker implements Observer {
   void proposing(MapChange change, Topology map) {
     if (change instanceof MapChange.DiscardOldData word) {
       discards.putIfAbsent(
-          change, Fences.of(map, word.site()).stream().flatMap(it -> it.groups().stream()).toList());
+          change,
+          Fences.of(map, word.site()).stream().flatMap(it -> it.groups().stream()).toList());
     }
   }
 

@@ -86,6 +86,28 @@ final class CustodyScenariosTest {
   }
 
   @Test
+  void aKeeperThatWasAwayThroughARecoverySetsAsideWhatThatHasLost() {
+    story.addStandby(1);
+    copyAll();
+    machines.runFor(15_000);
+    Node keeper = machine(standby().nodes().getFirst());
+    keeper.crash();
+    assertThat(operator.add(HOST, 1)).isTrue();
+    home.forEach(Node::wipe);
+    home.forEach(Node::start);
+    story.recoverOtherGroups();
+    order(new MapChange.Drain(List.of(keeper.name())));
+    machines.await("its heir is filled", PATIENCE_MILLIS, () -> standby().former().isEmpty());
+
+    home.forEach(Node::crash);
+    machine(standby().nodes().getFirst()).crash();
+    keeper.start();
+
+    machines.await("it is gone", PATIENCE_MILLIS, () -> !keeper.holds(group()));
+    assertThat(setAside).contains(new ReplicaId(keeper.id(), group()));
+  }
+
+  @Test
   void aNodeThatIsNoKeeperHoldsItsGroupAfterASwitchUntilTheKeepersHaveIt() {
     assertThat(operator.add(SITE, REPLICAS) && operator.awaitSettled(PATIENCE_MILLIS)).isTrue();
     splitOffZone();
@@ -247,6 +269,9 @@ final class CustodyScenariosTest {
   }
 
   private Node machine(NodeId name) {
-    return machines.installed().stream().filter(it -> it.name().equals(name)).findAny().orElseThrow();
+    return machines.installed().stream()
+        .filter(it -> it.name().equals(name))
+        .findAny()
+        .orElseThrow();
   }
 }

@@ -426,6 +426,44 @@ final class StandbyScenariosTest {
     story.finish();
   }
 
+  @Test
+  void aDrainedKeeperWaitsUntilItsHeirHasWhatCameAfterTheSnapshot() {
+    enqueue(200);
+    order(new MapChange.AddStandby("east", "west", /* mbit= */ 100, /* replicas= */ 1));
+    story.runUntil("the copy is current", standby::areAllCurrent);
+    NodeId first = keepers().getFirst();
+    order(
+        new MapChange.Add(
+            List.of(new MapChange.Newcomer(Setup.addressOf(new NodeId(10)), "", "west"))));
+    order(new MapChange.Drain(List.of(first)));
+    NodeId heir = keepers().getFirst();
+    story.node(heir).slowDiskBy(ofMillis(300));
+    int chunks = story.seen(CopyWroteChunk.class).size();
+    story.runUntil("it has begun", () -> story.seen(CopyWroteChunk.class).size() > chunks);
+    story.runFor(ofSeconds(2));
+    enqueue(20);
+    awaitCopied(first, GROUP);
+    story.crash(A, B, C);
+    story.runFor(ofSeconds(1));
+    long position = standby.stateOf(first, GROUP).orElseThrow().position();
+    assertThat(standby.stateOf(heir, GROUP).orElseThrow().isWhole()).isFalse();
+
+    story.runUntil(
+        "it is installing",
+        () -> snapshotsOf(GROUP).stream().anyMatch(it -> it.copy().node().equals(heir)));
+    story.node(heir).setCrowding(Crowding.LOW);
+    story.runFor(ofSeconds(5));
+    assertThat(standby.stateOf(heir, GROUP).orElseThrow().isWhole()).isTrue();
+    assertThat(standby.stateOf(heir, GROUP).orElseThrow().position()).isLessThan(position);
+    assertThat(keepers()).contains(first);
+
+    story.node(heir).setCrowding(Crowding.NONE);
+    story.runUntil("the first has given it up", () -> !story.node(first).holds(GROUP));
+
+    assertThat(standby.stateOf(heir, GROUP).orElseThrow().position()).isEqualTo(position);
+    story.finish();
+  }
+
   private List<NodeId> keepers() {
     return Standbys.of(story.sites().map(), "east").orElseThrow().keepers();
   }
