@@ -10,6 +10,8 @@ Found by a model that tested certificates, tokens and bad input.
 
 **Fix.** The node refuses a resume for a group that can have none of its zones, so nothing is logged and no level is needed. A quarantine lists only the prefixes that overlap those asked about.
 
+Likewise, `/metrics` gave a token for one zone the dead and overdue tasks of its whole site, or without sites of all groups. Those counts now need a token for all the zones in them (`SiteMetricsTest`).
+
 **What stays.** Two supervisors whose zones share a group also share its 1,000 prefixes. A shorter prefix still fits.
 
 **Tests.** `SiteTokensTest.aSitesSupervisorResumesThatZoneTooAndNoOtherSites`, and `NewEraTest.nobodyIsToldOfResumedZonesApartFromThoseItAskedAbout`.

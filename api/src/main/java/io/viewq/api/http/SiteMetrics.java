@@ -30,11 +30,21 @@ final class SiteMetrics {
 
   private static MetricSnapshot seenWith(ZonePrefix zones, MetricSnapshot metric) {
     return switch (metric) {
+      case GaugeSnapshot it when it.getMetadata().getName().endsWith("_tasks") ->
+          new GaugeSnapshot(
+              it.getMetadata(),
+              it.getDataPoints().stream().filter(count -> hasAllZonesOf(count, zones)).toList());
       case GaugeSnapshot it -> new GaugeSnapshot(it.getMetadata(), seen(zones, it.getDataPoints()));
       case CounterSnapshot it ->
           new CounterSnapshot(it.getMetadata(), seen(zones, it.getDataPoints()));
       default -> metric; // No histogram has a site.
     };
+  }
+
+  /** A count of tasks is of all its site's zones, or without a site may be of any. */
+  private static boolean hasAllZonesOf(DataPointSnapshot count, ZonePrefix zones) {
+    String site = count.getLabels().get("site");
+    return site == null ? zones.text().isEmpty() : zones.covers(site + "-");
   }
 
   private static <T extends DataPointSnapshot> List<T> seen(ZonePrefix zones, List<T> series) {
