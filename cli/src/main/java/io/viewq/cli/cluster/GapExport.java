@@ -86,7 +86,8 @@ final class GapExport implements Closeable {
     for (Draft draft : drafts.values()) {
       draft.writer().close();
     }
-    if (drafts.get(BLOCKED) instanceof Draft blocked) {
+    Draft blocked = drafts.get(BLOCKED);
+    if (blocked != null) {
       sortSteps(blocked.path());
     }
     for (String kind : KINDS) {

@@ -1,5 +1,6 @@
 package io.viewq.cli.cluster;
 
+import java.util.Optional;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.WRITE;
 import static java.util.Objects.requireNonNull;
@@ -27,6 +28,9 @@ final class StepLines {
   /** It orders so many lines. Further ones keep their order. */
   private static final int MOST_LINES = 200_000;
 
+  /** Stands for an earlier step that is not in the file. */
+  private static final SurrenderedTask ELSEWHERE = new SurrenderedTask("", TaskInfo.getDefaultInstance(), NewTask.getDefaultInstance());
+
   private record Step(String zone, String id, List<String> after) {}
 
   private record Place(Step step, long offset, long bytes) {
@@ -49,7 +53,7 @@ final class StepLines {
     try (BufferedReader lines = Files.newBufferedReader(from)) {
       for (String line; places.size() < MOST_LINES && (line = lines.readLine()) != null; ) {
         Step step = Json.MAPPER.readValue(line, Step.class);
-        long bytes = line.getBytes(UTF_8).length + 1;
+        long bytes = line.getBytes(UTF_8).length + 1L;
         places.put(List.of(step.zone(), step.id()), new Place(step, end, bytes));
         end += bytes;
       }
@@ -58,10 +62,7 @@ final class StepLines {
     InOrderOfSteps order =
         new InOrderOfSteps(
             (zone, id) ->
-                places.get(List.of(zone, id)) instanceof Place place
-                    ? place.task()
-                    : new SurrenderedTask(
-                        zone, TaskInfo.getDefaultInstance(), NewTask.getDefaultInstance()),
+                Optional.ofNullable(places.get(List.of(zone, id))).map(Place::task).orElse(ELSEWHERE),
             task ->
                 sorted.add(requireNonNull(places.get(List.of(task.zone(), task.info().getId())))));
     places.values().forEach(it -> order.accept(it.task()));
