@@ -383,6 +383,9 @@ class OpenApiTest(unittest.TestCase):
             self.call("changeCluster", {"change": {"action": "promote", "site": "w", "to": "w"}})
             question = {"group": 6, "after": 0, "from": 0, "tasks": True}
             eventually(lambda: self.call("readGap", question).get("changes"))
+            self.assertTrue(self.call("readGap", {**question, "unfinished_from": ""})["unfinished"])
+            self.assertTrue(self.call("readGap", {**question, "queues_from": ""})["queues"])
+            self.assertEqual(self.call("readGap", {**question, "serving": True}), {})
 
     def tour_lost_history(self) -> None:
         """n1, which has the directory, goes back to before a move, and then loses its data."""
