@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * How a site's standby stands, by what its keepers say.
  *
  * @param lagMs how long ago the best copy of the worst group held all that the site had
- *     acknowledged. If it never has, since it was begun. Absent if no keeper has said
+ *     acknowledged. If it never has, since it was begun. Absent if no keeper has said, or knows
  * @param groups how many it is to have
  * @param wholeGroups how many of those it has
  * @param keepers the least lagging first
@@ -182,8 +182,9 @@ public record StandbyHealth(
         .collect(toMap(CopyState::group, it -> it, BinaryOperator.minBy(bestFirst)))
         .values()
         .stream()
+        .max(comparing(CopyState::lagMillis))
+        .filter(CopyState::knowsLag)
         .map(CopyState::lagMillis)
-        .max(Long::compare)
         .orElse(null);
   }
 }

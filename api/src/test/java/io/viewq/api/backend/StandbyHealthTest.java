@@ -15,6 +15,7 @@ import io.viewq.cluster.topology.Proposal;
 import io.viewq.cluster.topology.Standbys;
 import io.viewq.cluster.topology.Topology;
 import io.viewq.group.NodeId;
+import io.viewq.group.copy.Copy;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -45,6 +46,15 @@ final class StandbyHealthTest {
 
     assertThat(health.state()).isEqualTo(State.BEHIND);
     assertThat(health.lagMs()).isEqualTo(60_000);
+  }
+
+  @Test
+  void thereIsNoLagIfNoKeeperKnowsThatOfSomeGroup() {
+    Word rebooted = said(whole(2, 100), whole(3, Copy.UNKNOWN_LAG_MILLIS));
+
+    assertThat(judge(rebooted, SILENT).state()).isEqualTo(State.BEHIND);
+    assertThat(judge(rebooted, SILENT).lagMs()).isNull();
+    assertThat(judge(rebooted, said(whole(3, 300))).lagMs()).isEqualTo(300);
   }
 
   @Test

@@ -1,6 +1,5 @@
 package io.viewq.cli.cluster;
 
-import java.util.Optional;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.WRITE;
 import static java.util.Objects.requireNonNull;
@@ -20,6 +19,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /**
  * Orders a file of blocked tasks as {@code viewq import} needs them: each after its earlier steps.
@@ -29,7 +29,8 @@ final class StepLines {
   private static final int MOST_LINES = 200_000;
 
   /** Stands for an earlier step that is not in the file. */
-  private static final SurrenderedTask ELSEWHERE = new SurrenderedTask("", TaskInfo.getDefaultInstance(), NewTask.getDefaultInstance());
+  private static final SurrenderedTask ELSEWHERE =
+      new SurrenderedTask("", TaskInfo.getDefaultInstance(), NewTask.getDefaultInstance());
 
   private record Step(String zone, String id, List<String> after) {}
 
@@ -62,7 +63,9 @@ final class StepLines {
     InOrderOfSteps order =
         new InOrderOfSteps(
             (zone, id) ->
-                Optional.ofNullable(places.get(List.of(zone, id))).map(Place::task).orElse(ELSEWHERE),
+                Optional.ofNullable(places.get(List.of(zone, id)))
+                    .map(Place::task)
+                    .orElse(ELSEWHERE),
             task ->
                 sorted.add(requireNonNull(places.get(List.of(task.zone(), task.info().getId())))));
     places.values().forEach(it -> order.accept(it.task()));
