@@ -118,7 +118,7 @@ class SiteRestoreTest extends InProcessClusterScenario {
   }
 
   @Test
-  void aMoveFromBeforeTheBackupIsNotMadeAgain() throws Exception {
+  void aMoveIsNeitherMadeAgainNorTakenForASecondOwner() throws Exception {
     String beforeMove = cursorOf("wh01-");
     succeed(cluster.viewq("zone move wh01-c --site=wh02"));
     List.of("wh01-a", "wh01-c").forEach(cluster::enqueue);
@@ -130,6 +130,23 @@ class SiteRestoreTest extends InProcessClusterScenario {
     assertThat(eventsAfter("wh01-", beforeMove).get("events")).hasSize(2);
     assertThat(cluster.get(4, "/v1/node/set-aside").get("groups")).isEmpty();
     assertThat(cluster.get(4, "/v1/node/set-aside").get("under_way")).isEmpty();
+
+    succeed(cluster.viewq("resume --site=wh01 --old-nodes-stopped"));
+    backup = scratch.resolve("second");
+    succeed(cluster.viewq("backup --site=wh01 " + backup));
+    succeed(cluster.viewq("zone move wh01-b --site=wh02"));
+    cluster.crash(4);
+    succeed(cluster.viewq("cluster replace-site wh01 --yes " + cluster.address(5)));
+    cluster.install(5, cluster.files());
+    succeed(restoreAt(5));
+    cluster.start(5);
+    await(() -> cluster.get(5, "/v1/node").toString().contains("viewq recover"));
+    succeed(cluster.viewq("recover --yes"));
+
+    assertThat(cluster.readyIn("wh01-a", 5)).isEqualTo(2);
+    assertThat(cluster.administrationAt(5).tasksSetAside().join())
+        .as("files for import of a zone that has lost nothing")
+        .isEmpty();
   }
 
   @Test

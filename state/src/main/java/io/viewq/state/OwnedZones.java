@@ -40,8 +40,19 @@ import org.jspecify.annotations.Nullable;
  * share is in doubt until the directory's map has been added to it.
  */
 public final class OwnedZones {
-  /** The zones that an entry has taken away. Each has one of the prefixes. */
-  record Loss(Set<String> prefixes, Predicate<String> zones) {}
+  /**
+   * The zones that an entry has taken away. Each has one of the prefixes.
+   *
+   * @param splitThatTook gives the version of the split that has taken a zone, if one has
+   */
+  record Loss(
+      Set<String> prefixes,
+      Predicate<String> zones,
+      Function<String, Optional<Long>> splitThatTook) {
+    Loss(Set<String> prefixes, Predicate<String> zones) {
+      this(prefixes, zones, _ -> Optional.empty());
+    }
+  }
 
   private ZoneSet first = ZoneSet.ALL;
   private ZoneSet share = first;
@@ -168,8 +179,15 @@ public final class OwnedZones {
         prefixes.addAll(surrendered.prefixes());
         lost = lost.or(surrendered.zones());
       }
-      surrendered = new Loss(prefixes, lost);
+      surrendered = new Loss(prefixes, lost, this::splitThatTook);
     }
+  }
+
+  private Optional<Long> splitThatTook(String zone) {
+    return share.splits().stream()
+        .filter(it -> !it.keeps(zone))
+        .map(ZoneSplit::version)
+        .findFirst();
   }
 
   /** Only a split that a recovery had lost can concern any zone. */

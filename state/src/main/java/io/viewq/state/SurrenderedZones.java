@@ -38,6 +38,8 @@ record SurrenderedZones(TaskBoard board, Checkpoint at, OwnedZones.Loss loss) {
             .flatMap(board::zonesWithState)
             .filter(loss.zones())
             .distinct()
+            .filter(
+                zone -> loss.splitThatTook().apply(zone).map(source::mayHaveForgotten).orElse(true))
             .sorted()
             .toList();
     if (!zones.isEmpty()) {

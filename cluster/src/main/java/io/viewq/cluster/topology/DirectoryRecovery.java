@@ -22,7 +22,15 @@ public final class DirectoryRecovery {
   /** And one in so many of the groups' numbers, for the splits that nodes of 0.4.0 may begin. */
   private static final int RESERVED_PART_OF_GROUPS = 16;
 
+  /** An era lasts at least a second, in which far fewer versions can be made. */
+  public static final long VERSIONS_PER_ERA = 1_000;
+
   private DirectoryRecovery() {}
+
+  /** Whether the directory has been recovered since it made that version, or this map is older. */
+  public static boolean mayHaveForgotten(Topology map, long version) {
+    return version < map.directoryEra() * VERSIONS_PER_ERA || version > map.version();
+  }
 
   /**
    * Returns the map with which the directory goes on from the newest that it has found. Any group

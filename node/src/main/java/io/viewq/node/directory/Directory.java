@@ -1,5 +1,6 @@
 package io.viewq.node.directory;
 
+import static io.viewq.cluster.topology.DirectoryRecovery.VERSIONS_PER_ERA;
 import static java.util.Objects.requireNonNull;
 
 import io.viewq.cluster.config.ClusterConfig;
@@ -59,9 +60,6 @@ public final class Directory implements MapSource {
 
   /** Twice the height of the largest tree. It ends a proposal that is going round in a circle. */
   private static final int MAX_HOPS = 10;
-
-  /** An era lasts at least a second, in which far fewer versions can be made. */
-  private static final long VERSIONS_PER_ERA = 1_000;
 
   private final NodeId self;
   private final ClusterConfig cluster;

@@ -1,5 +1,6 @@
 package io.viewq.node.host;
 
+import io.viewq.cluster.topology.DirectoryRecovery;
 import io.viewq.cluster.topology.Fences;
 import io.viewq.cluster.topology.MapChange;
 import io.viewq.cluster.topology.Topology;
@@ -89,6 +90,11 @@ final class MapZones implements ZoneSource {
   @Override
   public void forkBackup(int child, Checkpoint at, Consumer<Changes> childRows) {
     splitter.forkBackup(group, child, at, childRows);
+  }
+
+  @Override
+  public boolean mayHaveForgotten(long splitVersion) {
+    return DirectoryRecovery.mayHaveForgotten(maps.map(), splitVersion);
   }
 
   @Override

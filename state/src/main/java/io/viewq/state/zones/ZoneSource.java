@@ -36,6 +36,14 @@ public interface ZoneSource {
   void forkBackup(int child, Checkpoint at, Consumer<Changes> childRows);
 
   /**
+   * Whether a recovered directory may for a while have lacked the split with that version. If not,
+   * no group has served its zones since it was made, but the child.
+   */
+  default boolean mayHaveForgotten(long splitVersion) {
+    return true;
+  }
+
+  /**
    * Makes a durable copy of tasks that the group gives up at a position. It blocks, and throws if
    * it cannot, so that the replica does not get past that entry.
    *
