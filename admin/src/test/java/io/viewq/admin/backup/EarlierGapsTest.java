@@ -54,8 +54,9 @@ class EarlierGapsTest {
     String points =
         Stream.of(files.split(" ", -1))
             .map(
-                ("{\"group\": %s, \"index\": 1, \"position\": 1, \"time_millis\": 1, \"digest\": 1, \"era\": 0}")
-                    ::formatted)
+                group ->
+                    "{\"group\": %s, \"index\": 1, \"position\": 1, \"time_millis\": 1, \"digest\": 1, \"era\": 0}"
+                        .formatted(group))
             .collect(joining(","));
     String missing =
         Stream.of(gaps.split(" ", -1))
