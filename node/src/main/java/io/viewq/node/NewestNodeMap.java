@@ -13,6 +13,8 @@ import java.util.function.Supplier;
 /** The {@link NodeMap} of a running node. */
 public record NewestNodeMap(String clusterName, MapSource source, Supplier<ZoneTable> zones)
     implements NodeMap {
+  private static final int INHERITED_PLACES_LEVEL = 4;
+
   @Override
   public ZoneTable table() {
     return zones.get();
@@ -21,6 +23,11 @@ public record NewestNodeMap(String clusterName, MapSource source, Supplier<ZoneT
   @Override
   public int clusterMark() {
     return source.map().groups().isEmpty() ? 0 : clusterName.hashCode() | 1;
+  }
+
+  @Override
+  public boolean allowsInheritedPlaces() {
+    return source.map().level() >= INHERITED_PLACES_LEVEL;
   }
 
   @Override

@@ -297,6 +297,7 @@ final class FeedPage {
     places.moveTo(source.group, part.getNext());
     source.state = part.getMore() ? State.BEHIND : State.LEVEL;
     source.childrenPassed = part.getChildren();
+    source.splitCursors = part.getSplitCursorsList();
     sources.beginChildrenOf(source);
   }
 
@@ -449,6 +450,7 @@ final class FeedPage {
     ReadEvents.Builder read = base.getReadEvents().toBuilder();
     read.setLimit(most).setWaitMs(Math.clamp(waitMillis, 0, Limits.WAIT_MILLIS));
     read.setChildren(source.childrenPassed);
+    read.setWantsSplitCursors(sources.wantsSplitCursorsOf(source));
     source.state = read.getWaitMs() > 0 ? State.WAITING : State.ASKED;
     source.sinceMillis = feed.clock.monotonicMillis();
     feed.router.accept(

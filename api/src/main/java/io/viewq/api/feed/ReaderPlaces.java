@@ -83,6 +83,7 @@ final class ReaderPlaces {
     boolean hadPassedEvents = false;
     for (int group : isFromOtherCluster ? groups() : List.<Integer>of()) {
       // After several restores, even a group of the backup may have another split behind it.
+      update(group, it -> it.place().isInherited() ? it.withPlace(Place.ORIGIN) : it);
       update(group, it -> it.withBegun(it.isBegun() && it.place().isBegun()));
       // The zones are back in such a group, or may have been until this cluster's split.
       boolean isNeededAgain =
@@ -191,6 +192,16 @@ final class ReaderPlaces {
   /** Later pages then ask the group in their first round, even if this one has no room for it. */
   void begin(int group) {
     places.computeIfPresent(group, (_, it) -> it.withBegun(true));
+  }
+
+  /**
+   * Takes the parent's cursor for a child that the reader begins, which may be empty. A reader that
+   * has a place in the child has begun after the split, and goes on from that place.
+   */
+  void inherit(int group, String cursor) {
+    if (!cursor.isEmpty() && has(group) && in(group).place().equals(Place.ORIGIN)) {
+      places.put(group, in(group).withPlace(placeIn(cursor)));
+    }
   }
 
   /** Takes the cursor with which the group has said that events are gone. */

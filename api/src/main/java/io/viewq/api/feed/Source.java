@@ -1,5 +1,7 @@
 package io.viewq.api.feed;
 
+import java.util.List;
+
 /** One group, as one {@link FeedPage} knows it. */
 final class Source {
   enum State {
@@ -31,6 +33,9 @@ final class Source {
 
   /** How many of its own splits the reader has passed, as of its last answer. */
   int childrenPassed;
+
+  /** Of that answer: see {@code EventPage.split_cursors}. */
+  List<String> splitCursors = List.of();
 
   /** How many splits it had made by that answer. */
   int childrenMade;

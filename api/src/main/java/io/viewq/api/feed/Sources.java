@@ -173,8 +173,20 @@ final class Sources implements Iterable<Source> {
         child.mergedWith = parent.mergedWith;
         child.state = State.BEHIND;
         places.begin(child.group);
+        if (index < parent.splitCursors.size()) {
+          places.inherit(child.group, parent.splitCursors.get(index));
+        }
       }
     }
+  }
+
+  /** Whether the group is to say where the reader leaves it for each child. */
+  boolean wantsSplitCursorsOf(Source parent) {
+    List<Integer> children = map.childrenOf(parent.group);
+    return !children.isEmpty()
+        && map.allowsInheritedPlaces()
+        && sources.stream()
+            .anyMatch(it -> it.state == State.BEHIND_PARENT && children.contains(it.group));
   }
 
   boolean areAllPlaced() {

@@ -31,6 +31,9 @@ public interface NodeMap {
   /** Returns a number that tells this cluster from others, or 0 until the node has heard a map. */
   int clusterMark();
 
+  /** Whether all nodes read a cursor that has a child's place in what it has inherited. */
+  boolean allowsInheritedPlaces();
+
   /** Whether the cluster was created or restored with the group. */
   boolean isFirstGroup(int group);
 

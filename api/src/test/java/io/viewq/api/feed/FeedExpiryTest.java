@@ -2,6 +2,7 @@ package io.viewq.api.feed;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.viewq.api.feed.ModelGroups.Made;
 import io.viewq.api.gather.TestMap;
 import io.viewq.group.Clock;
 import io.viewq.loop.SharedBudget;
@@ -24,6 +25,7 @@ import io.viewq.state.events.Scope;
 import io.viewq.state.validation.ValidRequest;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Queue;
@@ -32,6 +34,7 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A reader of many zones is told of dropped events just if they may have been its own. */
@@ -59,6 +62,49 @@ class FeedExpiryTest {
     groups.addSite("a-annex", List.of());
 
     assertThat(page().hasEvents()).isTrue();
+  }
+
+  /** "other" is made by the parent between its recovery and its repeat of the split. */
+  @ParameterizedTest(name = "{0}")
+  @CsvSource({
+    "nothing is lost,                      1, 0, 0, 0, t1 t2 t3",
+    "the parent loses what was not read,   1, 2, 0, 0, t1 t2 t3",
+    "it loses all its events,              0, 2, 0, 0, t1 t2 t3",
+    "it makes as many as it has lost,      1, 1, 1, 0, t1 other 410 t2 t3",
+    "the child goes back to before a task, 1, 0, 0, 1, t1 t2 410 t3",
+    "it goes back to before all,           0, 0, 0, 2, t1 t2 410 t3"
+  })
+  void aSplitWhoseSidesHavePartedBeforeItSkipsAndUndoesNothingUntold(
+      String history,
+      int readFirst,
+      int lostByParent,
+      int others,
+      int lostByChild,
+      String expected) {
+    int parent = groups.table().groupOf("a-1");
+    IntStream.range(0, readFirst).forEach(_ -> groups.add("a-1", "t0", nowMillis));
+    read.setZonePrefix("a-").setLimit(1);
+    assertThat(requirePage().getEventsList()).hasSize(readFirst);
+    List.of("t1", "t2").forEach(id -> groups.add("a-1", id, nowMillis));
+    groups.split("a-1", /* isInHalf= */ false);
+    if (lostByParent > 0) {
+      Made other = new Made("a-1", "other", nowMillis, 0, 1);
+      groups.loseEventsBeforeSplit(parent, lostByParent, 1, Collections.nCopies(others, other));
+    } else if (lostByChild > 0) {
+      groups.restoreFromParent(groups.table().groupOf("a-1"), parent, lostByChild, 1);
+    }
+    groups.add("a-1", "t3", nowMillis);
+
+    List<String> told = new ArrayList<>();
+    for (int pages = 0; pages < 12; pages++) {
+      Reply reply = page();
+      reply.getEvents().getEventsList().forEach(event -> told.add(event.getTask()));
+      if (reply.hasFailure()) {
+        told.add(reply.getFailure().getCode() == ErrorCode.EVENTS_EXPIRED ? "410" : "failure");
+      }
+    }
+
+    assertThat(String.join(" ", told)).isEqualTo(expected);
   }
 
   @Test

@@ -1,6 +1,7 @@
 package io.viewq.api.feed;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.viewq.api.feed.ModelGroups.Made;
 import io.viewq.api.gather.TestMap;
@@ -10,6 +11,7 @@ import io.viewq.protocol.EncodedEvents;
 import io.viewq.protocol.Replies;
 import io.viewq.protocol.Requests;
 import io.viewq.protocol.ZoneTable;
+import io.viewq.protocol.testing.KnownIssue;
 import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.protocol.wire.Event;
 import io.viewq.protocol.wire.EventPage;
@@ -62,6 +64,12 @@ class FeedModelTest {
     }
     assertThat(seen)
         .contains("event", "whole page", "named group", "expiry", "undone event", "no beginning");
+  }
+
+  @Test
+  @KnownIssue("two groups of one cluster and era mark their events alike")
+  void afterTwoRestoresAnUndoneGroupsPlaceCanPassInAnotherOfItsNumber() {
+    assertThatThrownBy(new Story(6_507)::run).hasMessageContaining("believes");
   }
 
   private record Line(Caller reader, String text) {}

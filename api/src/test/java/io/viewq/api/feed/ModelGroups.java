@@ -179,6 +179,33 @@ final class ModelGroups {
         group, new Group(List.of(), groups.get(group).share, SplitCounters.NONE, era, nowMillis));
   }
 
+  /**
+   * Recovers a group to before its last so many events, of which it has made none since a split.
+   */
+  void loseEventsBeforeSplit(int parent, int lost, long era, List<Made> beforeRepeat) {
+    Group old = groups.get(parent);
+    Group recovered =
+        new Group(old.history.subList(0, old.history.size() - lost), old.share, old.lineage, era);
+    beforeRepeat.forEach(recovered::add);
+    recovered.lineage =
+        SplitCounters.NONE.withChild(new SplitCounters.Point(parent, 0, recovered.log.end()));
+    groups.put(parent, recovered);
+  }
+
+  /** Makes a child anew from its parent's state before the last so many events. */
+  void restoreFromParent(int child, int parent, int lost, long era) {
+    List<Made> history = groups.get(parent).history;
+    Group restored =
+        new Group(
+            history.subList(0, history.size() - lost),
+            groups.get(child).share,
+            SplitCounters.NONE,
+            era);
+    restored.lineage =
+        SplitCounters.NONE.ofChild(new SplitCounters.Point(parent, 0, restored.log.end()));
+    groups.put(child, restored);
+  }
+
   /** Returns what a feed should have of the zone, had nothing expired. */
   List<Made> eventsOf(String zone, boolean isByPrefix) {
     Stream<Made> events =

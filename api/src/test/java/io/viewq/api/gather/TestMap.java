@@ -30,6 +30,11 @@ public class TestMap implements NodeMap {
   }
 
   @Override
+  public boolean allowsInheritedPlaces() {
+    return true;
+  }
+
+  @Override
   public boolean isFirstGroup(int group) {
     return group < table().sharedGroups();
   }

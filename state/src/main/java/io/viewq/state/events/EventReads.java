@@ -11,6 +11,7 @@ import io.viewq.protocol.wire.Failure;
 import io.viewq.protocol.wire.History;
 import io.viewq.protocol.wire.ReadEvents;
 import io.viewq.protocol.wire.Reply;
+import io.viewq.state.zones.SplitCounters;
 import io.viewq.state.zones.SplitHistory;
 import java.util.ArrayList;
 import java.util.List;
@@ -43,7 +44,7 @@ public record EventReads(EventLog log, LargeResults largeResults) {
   /**
    * Answers with this group's events after the request's cursor, which is of this group alone. Both
    * sides of a split have the events before it. A zone's feed gets those from the zone's owner, and
-   * that of a prefix from the parent.
+   * that of a prefix from the parent, but for any that a recovery has taken from the parent.
    */
   public Reply.Builder page(Scope scope, ReadEvents request, SplitHistory splits) {
     Place place = placeOf(scope, request, splits);
@@ -58,6 +59,11 @@ public record EventReads(EventLog log, LargeResults largeResults) {
       return Reply.newBuilder().setEvents(EventPage.newBuilder().setNext(request.getAfter()));
     }
     CursorFormat format = CursorFormat.of(request);
+    if (place.isInherited() && scope.isPrefix() && !splits.lineage().ancestors().isEmpty()) {
+      return pageAfterParent(scope, request, splits, place.plain());
+    } else if (place.isInherited()) {
+      place = Place.ORIGIN;
+    }
     long unread =
         place.equals(Place.OLDEST) ? log.first() : log.stretches().firstUnread(place, log.end());
     long firstOwn = scope.isPrefix() ? splits.lineage().firstOwnEvent() : 0;
@@ -86,6 +92,38 @@ public record EventReads(EventLog log, LargeResults largeResults) {
         page.setDroppedAgoMs(0); // A node of 0.4.0 then gives 410, unless the reader is new.
       }
     }
+    return filled(page, scope, request, splits, unread);
+  }
+
+  /**
+   * Goes on from where the reader has left the parent. That is the split, unless one side has been
+   * recovered to before it. The reader may then have had events that are undone here, and is owed
+   * those that only this side has.
+   */
+  private Reply.Builder pageAfterParent(
+      Scope scope, ReadEvents request, SplitHistory splits, Place inParent) {
+    SplitCounters lineage = splits.lineage();
+    long shared =
+        Math.min(log.stretches().firstUnread(inParent, log.end()), lineage.firstOwnEvent());
+    long unread = Math.max(shared, lineage.firstEventOfParent());
+    boolean isUndone = shared < inParent.next();
+    if (!isUndone && unread >= log.first()) {
+      return filled(EventPage.newBuilder(), scope, request, splits, unread);
+    }
+    long next = Math.max(unread, log.first());
+    CursorFormat format = CursorFormat.of(request);
+    // With a cursor at the origin, the reader would pass the split again.
+    String cursor =
+        next == EventLog.FIRST
+            ? format.format(scope, new EventCursor.InGroup(Place.ORIGIN.inherited()))
+            : cursorAt(format, scope, splits, next);
+    Failure failure = isUndone ? EventRefusals.LOST : EventRefusals.DROPPED;
+    return Reply.newBuilder().setFailure(failure.toBuilder().setNext(cursor));
+  }
+
+  private Reply.Builder filled(
+      EventPage.Builder page, Scope scope, ReadEvents request, SplitHistory splits, long unread) {
+    CursorFormat format = CursorFormat.of(request);
     long next =
         fill(
             page,
@@ -96,8 +134,24 @@ public record EventReads(EventLog log, LargeResults largeResults) {
     if (scope.isPrefix()) {
       page.setChildren(splits.childrenBefore(next));
     }
+    if (request.getWantsSplitCursors() && format == CursorFormat.PROTOBUF) {
+      addSplitCursors(page, scope, splits);
+    }
     return Reply.newBuilder()
         .setEvents(page.setNext(cursorAt(format, scope, splits, next)).setMore(next < log.end()));
+  }
+
+  private void addSplitCursors(EventPage.Builder page, Scope scope, SplitHistory splits) {
+    for (int child = 0; child < page.getChildren(); child++) {
+      int known = child - splits.childrenBeforeLoss();
+      if (known < 0) {
+        page.addSplitCursors("");
+      } else {
+        long split = splits.lineage().children().get(known).eventsEnd();
+        Place place = log.stretches().placeBefore(split).inherited();
+        page.addSplitCursors(CursorFormat.PROTOBUF.format(scope, new EventCursor.InGroup(place)));
+      }
+    }
   }
 
   /**
@@ -166,7 +220,12 @@ public record EventReads(EventLog log, LargeResults largeResults) {
 
   private String cursorAt(CursorFormat format, Scope scope, SplitHistory splits, long number) {
     Place place = log.stretches().placeBefore(number);
-    Place known = place.equals(Place.ORIGIN) ? originIn(splits) : place;
+    Place known;
+    if (scope.isPrefix() && number < splits.lineage().firstOwnEvent()) {
+      known = place.inherited();
+    } else {
+      known = place.equals(Place.ORIGIN) ? originIn(splits) : place;
+    }
     return format.format(scope, new EventCursor.InGroup(siteIn(scope, splits), known));
   }
 

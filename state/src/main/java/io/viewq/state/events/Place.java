@@ -1,5 +1,7 @@
 package io.viewq.state.events;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +22,9 @@ public record Place(long mark, long start, long next, @Nullable Place before) {
 
   /** The marks up to this one mean other things in {@link FormerCursors}. */
   private static final int MARKS_BEFORE_LOSSES = 3;
+
+  /** That of an {@link #inherited} place. */
+  private static final int INHERITED_MARK = -1;
 
   /** Before every event that the group has ever had. */
   public static final Place ORIGIN = new Place(0, EventLog.FIRST, EventLog.FIRST);
@@ -43,6 +48,23 @@ public record Place(long mark, long start, long next, @Nullable Place before) {
     this(mark, start, next, null);
   }
 
+  /**
+   * Returns this place of a parent as its child takes it, from a reader that has passed their
+   * split. A recovery may have parted their histories before the split, and only this can tell.
+   */
+  Place inherited() {
+    return new Place(INHERITED_MARK, EventLog.FIRST, next, this);
+  }
+
+  public boolean isInherited() {
+    return mark == INHERITED_MARK && before != null;
+  }
+
+  /** Returns the place that was {@link #inherited}, or else this one. */
+  Place plain() {
+    return isInherited() ? requireNonNull(before) : this;
+  }
+
   /** Whether there is an event before it. */
   public boolean hasEra() {
     return mark >= EventRanges.markOf(0, 0);
@@ -55,7 +77,7 @@ public record Place(long mark, long start, long next, @Nullable Place before) {
 
   /** Counts the stretches before the last that a cursor may name. */
   int earlierEras() {
-    return withEarlier(MOST_BEFORE).size() - 1;
+    return plain().withEarlier(MOST_BEFORE).size() - 1;
   }
 
   /** Returns the ends of at most so many earlier stretches, oldest first, and then this place. */

@@ -31,7 +31,7 @@ final class ProtobufCursors {
     Map<AlikePlaces, AlikePlaces.Builder> byLikeness = new LinkedHashMap<>();
     places.forEach(
         (group, place) -> {
-          List<Place> eras = place.place().withEarlier(mostEarlier);
+          List<Place> eras = place.place().plain().withEarlier(mostEarlier);
           AlikePlaces.Builder alike =
               byLikeness.computeIfAbsent(likenessOf(place, eras), AlikePlaces::toBuilder);
           addNumbers(alike.addGroups(group), eras);
@@ -68,9 +68,10 @@ final class ProtobufCursors {
         AlikePlaces.newBuilder()
             .setBegun(place.isBegun())
             .setFinished(place.isFinished())
-            .setConfirmed(place.isConfirmed());
-    if (!place.place().hasEra()) {
-      return alike.setKnownLoss((int) place.place().mark()).build();
+            .setConfirmed(place.isConfirmed())
+            .setInherited(place.place().isInherited());
+    if (!eras.getLast().hasEra()) {
+      return alike.setKnownLoss((int) eras.getLast().mark()).build();
     }
     for (Place era : eras) {
       long mark = era.mark();
@@ -98,7 +99,7 @@ final class ProtobufCursors {
       long mark = EventRanges.markOf(era.getCluster(), era.getEra());
       place = new Place(mark, start, number, place.hasEra() ? place : null);
     }
-    return place;
+    return alike.getInherited() ? place.inherited() : place;
   }
 
   private static long after(long number, Iterator<Long> steps) {

@@ -62,6 +62,11 @@ public record SplitCounters(List<Point> ancestors, List<Point> children) {
     return ancestors.isEmpty() ? 0 : ancestors.getLast().eventsEnd();
   }
 
+  /** Returns what was {@link #firstOwnEvent} for the parent. */
+  public long firstEventOfParent() {
+    return ancestors.size() < 2 ? 0 : ancestors.get(ancestors.size() - 2).eventsEnd();
+  }
+
   /** Counts the children that were split off after the event with that number. */
   public int childrenAfter(long event) {
     return (int) children.stream().filter(split -> split.eventsEnd() > event).count();
