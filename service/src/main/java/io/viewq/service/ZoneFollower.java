@@ -5,7 +5,9 @@ import io.viewq.state.StateMachine;
 import io.viewq.state.zones.ZoneHandover;
 import io.viewq.state.zones.ZoneSet;
 import io.viewq.state.zones.ZoneSource;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -55,7 +57,12 @@ final class ZoneFollower {
             source.report(site, cession, state.lastNumber());
           }
         });
-    if (news.isEmpty()) {
+    // A restored cluster's map lacks those whose owners were started empty.
+    Set<String> unmapped = new HashSet<>(own.keptByOthers());
+    unmapped.removeAll(wanted.keptByOthers());
+    if (!unmapped.isEmpty()) {
+      source.reportKeptByOthers(own.site(), unmapped);
+    } else if (news.isEmpty()) {
       agreedWanted = wanted;
       agreedOwn = own;
     }

@@ -10,8 +10,10 @@ import io.viewq.state.zones.ZoneSet;
 import io.viewq.state.zones.ZoneSource;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /** What a test has the map say of a group's zones. */
@@ -25,6 +27,7 @@ final class FakeZoneSource implements ZoneSource {
 
   final List<SurrenderedTask> saved = new ArrayList<>();
   final List<SurrenderedCapacity> savedCapacities = new ArrayList<>();
+  final Set<String> keptByOthers = new HashSet<>();
   ZoneSet first = ZoneSet.ALL;
   ZoneSet wanted = ZoneSet.ALL;
   boolean isUp = true;
@@ -38,6 +41,11 @@ final class FakeZoneSource implements ZoneSource {
   @Override
   public ZoneSet wanted() {
     return wanted;
+  }
+
+  @Override
+  public void reportKeptByOthers(String site, Set<String> zones) {
+    keptByOthers.addAll(zones);
   }
 
   @Override

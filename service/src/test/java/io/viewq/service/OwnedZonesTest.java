@@ -307,6 +307,22 @@ class OwnedZonesTest extends GroupScenario {
     assertThat(directory.saved).extracting(task -> task.info().getId()).containsOnly("x");
   }
 
+  @Test
+  void aGroupSaysWhichZonesOthersHaveKeptUntilTheMapHasThem() {
+    FakeZoneSource restored = new FakeZoneSource();
+    restored.first = new ZoneSet(SITE, 0, 1, Set.of("yard-kept"), Map.of());
+    restored.wanted = new ZoneSet(SITE, 0, 1, Set.of(), Map.of());
+    group.nodes.forEach(node -> node.dispatcher.setZoneSource(restored));
+    group.pass(2 * Dispatcher.TICK_MILLIS);
+    assertThat(restored.keptByOthers).containsExactly("yard-kept");
+
+    restored.wanted = restored.first;
+    restored.keptByOthers.clear();
+    group.pass(2 * Dispatcher.TICK_MILLIS);
+
+    assertThat(restored.keptByOthers).isEmpty();
+  }
+
   private void want(ZoneHandover cession) {
     directory.wanted = new ZoneSet("", 0, 1, Set.of(), Map.of(SITE, cession));
     group.pass(Dispatcher.TICK_MILLIS);

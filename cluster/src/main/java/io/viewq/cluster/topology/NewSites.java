@@ -91,7 +91,11 @@ record NewSites(ClusterConfig cluster) {
     }
     return map.site(report.site())
         .filter(site -> site.added() == 0 && report.cession().version() == 0)
-        .map(site -> map.with(site.keeping(adding(site.keptZones(), report))))
+        .map(
+            site ->
+                RestoredKeptZones.isOfSitesOwnGroup(map, report)
+                    ? RestoredKeptZones.record(map, site, report.cession().kept())
+                    : map.with(site.keeping(adding(site.keptZones(), report))))
         .orElse(map);
   }
 

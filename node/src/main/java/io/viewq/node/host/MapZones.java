@@ -3,6 +3,7 @@ package io.viewq.node.host;
 import io.viewq.cluster.topology.DirectoryRecovery;
 import io.viewq.cluster.topology.Fences;
 import io.viewq.cluster.topology.MapChange;
+import io.viewq.cluster.topology.RestoredKeptZones;
 import io.viewq.cluster.topology.Topology;
 import io.viewq.cluster.topology.ZoneSets;
 import io.viewq.group.Checkpoint;
@@ -19,6 +20,7 @@ import io.viewq.storage.NodeDisk;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Locale;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -80,6 +82,11 @@ final class MapZones implements ZoneSource {
   public void report(String site, ZoneHandover cession, long lastNumber) {
 
     maps.report(new MapChange.Ceded(group, site, cession, lastNumber));
+  }
+
+  @Override
+  public void reportKeptByOthers(String site, Set<String> zones) {
+    RestoredKeptZones.reportOn(maps.map(), group, site, zones).ifPresent(maps::report);
   }
 
   @Override

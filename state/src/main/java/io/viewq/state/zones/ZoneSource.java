@@ -3,6 +3,7 @@ package io.viewq.state.zones;
 import io.viewq.group.Checkpoint;
 import io.viewq.protocol.wire.TaskState;
 import io.viewq.rows.Changes;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /** What a node's map says of one group's zones. It is for that group's dispatcher. */
@@ -24,6 +25,9 @@ public interface ZoneSource {
    * highest position or token that it has given out.
    */
   void report(String site, ZoneHandover cession, long lastNumber);
+
+  /** Tries once to tell it of zones that have stayed outside the group's own site. */
+  default void reportKeptByOthers(String site, Set<String> zones) {}
 
   /**
    * Clones the group at a checkpoint, to which the store is brought by its very next write.
