@@ -182,7 +182,7 @@ public record StandbyHealth(
         .collect(toMap(CopyState::group, it -> it, BinaryOperator.minBy(bestFirst)))
         .values()
         .stream()
-        .max(comparing(CopyState::lagMillis))
+        .max(Comparator.comparingLong(CopyState::lagMillis))
         .filter(CopyState::knowsLag)
         .map(CopyState::lagMillis)
         .orElse(null);
