@@ -25,8 +25,10 @@ Until then the map's lineup is older than the old side's, so the directory ignor
 
 If the host has split a zone off meanwhile, that zone has had two owners, and the promotion returns with the operator's `adopt`.
 
+A map that has given the site new seats cannot be told from one that knew the promotion. So `replace-site` is refused while a keeper of the site's standby is unheard since the directory's recovery.
+
 ## Not closed
 
-If the forgetful directory has also given the site new seats, by `replace-site` or another promotion, its map cannot be told from one that knew the first. That later history still wins, and the host sets its own aside.
+A directory that has forgotten the standby too accepts `replace-site`, and one that has forgotten an undoing accepts another promotion. That later history still wins, and the host sets its own aside. Waiting for every unheard node of any site would let one dead node hold up a site's restore. Closing it needs a field in the map that names each group's last fence.
 
 `ForgottenPromotionScenariosTest.whatTheHostHasConfirmedOutlastsARecoveryOfTheOldSideFromEmptyDisks`, the scenario after it, and `PromotionsTest.aForgottenPromotionOutranksARecoveryAtTheOldSideButNotAReturnThere` show the fix.

@@ -49,7 +49,23 @@ record SiteChanges(ClusterConfig cluster, Editor editor) {
     next = editor.adapt(map, retireAll(next, staying));
     next = reseat(next, site.name(), next.stayingAt(site.name()), _ -> true);
     requireNoCopiesPassedOver(map, next, site.name());
+    requireNoPromotionPassedOver(map, next, site);
     return next;
+  }
+
+  /** A map that has reseated the groups could no longer take a forgotten promotion back. */
+  private static void requireNoPromotionPassedOver(Topology before, Topology after, Site site) {
+    Standby standby = site.standby();
+    if (standby == null || Fences.of(after, site.name()).equals(site.fences())) {
+      return;
+    }
+    List<NodeId> unheard =
+        UnheardNodes.in(before).stream().filter(standby.keepers()::contains).toList();
+    if (!unheard.isEmpty()) {
+      throw new ConfigException(
+          "the directory has not heard from %s since it was recovered, and %s may have been promoted there and have gone on. Start or replace those nodes. Only if the standby is lost too, give that up with 'viewq standby remove %2$s --force'"
+              .formatted(unheard, site.name()));
+    }
   }
 
   /**

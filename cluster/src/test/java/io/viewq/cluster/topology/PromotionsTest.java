@@ -8,6 +8,7 @@ import io.viewq.cluster.config.ConfigException;
 import io.viewq.group.Epoch;
 import io.viewq.group.Lineup;
 import io.viewq.group.NodeId;
+import io.viewq.protocol.testing.KnownIssue;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -257,6 +258,31 @@ class PromotionsTest {
     cluster.make(new MapChange.Grant(2, DATE, new EraGrant(2 * DATE, 2)));
     assertThat(new Adoption(cluster.map, promoted).isDue()).isFalse();
     assertThat(new Adoption(home, promoted).isDue()).isFalse();
+  }
+
+  @Test
+  void aSiteIsNotReplacedWhileItsKeepersMayKnowOfAPromotion() {
+    cluster.map = UnheardNodes.marking(cluster.map, keepers);
+    MapChange replace = new MapChange.ReplaceSite("a", nodes(1, 2, 3), cluster.newcomers("..."));
+
+    assertRefused(replace, "may have been promoted there");
+
+    cluster.make(new MapChange.RemoveStandby("a")).make(replace);
+    assertThat(cluster.map.group(2).owesEra()).isTrue();
+  }
+
+  @Test
+  @KnownIssue("a map that has reseated a group looks like one that has had its promotion")
+  void aDirectoryThatHasForgottenTheStandbyTooReplacesTheSiteAndLosesItsPromotion() {
+    Topology before = cluster.make(new MapChange.RemoveStandby("a")).map;
+    Topology promoted =
+        cluster.make(new MapChange.AddStandby("a", "h", 1, 0)).make(promote("h")).map;
+    cluster.map = UnheardNodes.marking(before, keepers);
+
+    cluster.make(new MapChange.ReplaceSite("a", nodes(1, 2, 3), cluster.newcomers("...")));
+
+    assertThat(new Adoption(cluster.map, promoted).adopted().replicasOf(2))
+        .doesNotContainAnyElementsOf(promoted.replicasOf(2));
   }
 
   @Test
