@@ -30,7 +30,7 @@ So a crashed program needs no setting, and a rebooted device needs one.
 - **A count is noted only after a renewal that was sent later than it was read.** A read of what the worker holds can already include a rival's opening. Noting that number would let the next process pass the rival.
 - **A note is a digest** of the boot, the place, the names and the claim. A torn write then matches nothing, and an old note is still true, so the file needs no care. It is synced only if there is a `serial`, and off the worker's thread.
 - **The serial counts only after a reboot.** Within one boot, two containers with copies of the file have the same serial and different locks. LXC and systemd-nspawn give each container a boot id of its own, which would pass for a reboot, so the serial is ignored where that id is on another file system than its directory.
-- **Python uses `flock`,** which a child of `fork` inherits, as it may inherit the job. Java has only POSIX locks, which the two do not see of each other, so their files have different names.
+- **Python uses `flock`,** which a child of `fork` inherits, as it may inherit the job. Java has only POSIX locks, which the two do not see of each other, so their files have different names. That missed many kinds of child, so since 0.6.0 both [mark their processes](marking-a-workers-processes.md).
 - **A POSIX lock is no proof by itself.** A process loses it when it closes any descriptor of the file. I took care only of the worker's own. A model that tested it had the application copy its state directory, paused it, and saw two processes move for one task. Java's notes now name their process, which must be seen to have ended (`Processes`). That cannot be seen from another PID namespace, so a Java worker in a new container waits.
 - **A successor keeps trying the lock,** so it also goes on when a living predecessor has failed at its next renewal and ended.
 

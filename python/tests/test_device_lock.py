@@ -2,7 +2,10 @@
 
 import dataclasses
 import multiprocessing
+import os
 import shutil
+import subprocess
+import sys
 import tempfile
 import time
 import unittest
@@ -11,10 +14,53 @@ from datetime import datetime, timezone
 from pathlib import Path
 
 import viewq
+from scripted import eventually
 from viewq.device_lock import DeviceLock
+from viewq.process_marks import Remains
 
 CLAIMED = viewq.Claim("a", "q", 0, 0, 1, 5, 9, enqueued_at=datetime.fromtimestamp(9, timezone.utc))
 RESUMED = dataclasses.replace(CLAIMED, resumed=1)
+
+# It notes a task, leaves a child that lives until the standard input ends, and crashes.
+PROGRAM = """
+import multiprocessing, os, pathlib, subprocess, sys, threading
+from test_device_lock import CLAIMED, DeviceLock, viewq
+
+scratch, way = pathlib.Path(sys.argv[1]), sys.argv[2]
+
+def move():
+    if way == "daemon":
+        os.fork() and os._exit(0)
+        os.setsid()
+        os.closerange(3, 1024)
+    os.write(1, b"moving\\n")
+    os.read(0, 1)
+    os._exit(0)
+
+def start():
+    if way in ("subprocess", "earlier child"):
+        subprocess.Popen(["/bin/sh", "-c", "echo moving; read _"], env={}, start_new_session=True)
+    else:
+        context = multiprocessing.get_context(way.split()[-1].replace("daemon", "fork"))
+        context.Process(target=move).start()
+
+if __name__ == "__main__":
+    viewq.device_lock.BOOT_ID = scratch / "boot"
+    if way == "earlier forkserver":
+        multiprocessing.get_context("forkserver").Process(target=int).start()
+    if way == "earlier child":
+        start()
+    lock, rival = (DeviceLock(scratch / "disk", "", "dock", "robot") for _ in range(2))
+    if way == "locked out fork":
+        assert rival.record([CLAIMED]) and not lock.record([CLAIMED])
+        rival.release(keeps_notes=False)
+        start()
+    assert lock.record([CLAIMED])
+    if way not in ("earlier child", "locked out fork"):
+        start()
+    os.write(1, b"noted\\n")
+    threading.Event().wait()
+"""
 
 
 class DeviceLockTest(unittest.TestCase):
@@ -68,6 +114,40 @@ class DeviceLockTest(unittest.TestCase):
         child.kill()
         child.join()
         self.assertTrue(self.proves())
+
+    def test_no_kind_of_child_may_be_left(self) -> None:
+        (self.scratch / "boot").write_text("1")
+        (script := self.scratch / "program.py").write_text(PROGRAM)
+        environment = os.environ | {"PYTHONPATH": os.pathsep.join(sys.path)}
+        ways = "daemon", "spawn", "forkserver", "subprocess"
+        for way in *ways, "earlier forkserver", "earlier child", "locked out fork":
+            command = [sys.executable, str(script), str(self.scratch), way]
+            pipe = subprocess.PIPE
+            with (
+                self.subTest(way),
+                subprocess.Popen(command, stdin=pipe, stdout=pipe, env=environment) as program,
+            ):
+                assert program.stdin
+                assert program.stdout
+                said = program.stdout.readline() + program.stdout.readline()
+                program.kill()
+                program.wait()
+                self.assertCountEqual(said.split(), [b"moving", b"noted"])
+                self.assertFalse(self.proves())
+
+                program.stdin.close()
+                eventually(self.proves)
+
+    def test_a_program_that_cannot_be_marked_leaves_no_proof_but_for_a_reboot(self) -> None:
+        with unittest.mock.patch("viewq.process_marks.mark_self", side_effect=PermissionError):
+            self.leave_note("robot 1")
+
+        proofs = [self.proves(boot=boot, serial="robot 1") for boot in "12"]
+        self.assertEqual(proofs, [False, True])
+
+    def test_another_container_is_known_to_be_empty_only_if_its_first_process_is_gone(self) -> None:
+        remains = [Remains(f"pid:[1] {number} 99 x") for number in (1, 7)]
+        self.assertEqual([it.are_gone() for it in remains], [True, False])
 
     def test_a_reboot_needs_the_same_serial(self) -> None:
         self.leave_note()

@@ -2,9 +2,9 @@
 
 A worker holds a lock on a file, and notes there each task for which no other process can be
 moving, with the number of sessions opened since its claim. Whoever gets that lock next, and finds
-the number higher by only its own opening, is alone with the task. Each note is a digest that also
-covers the kernel's boot and the file's inode, so a copy of the file proves nothing, and neither
-does a torn one.
+the number higher by only its own opening, is alone with the task, once nothing is left of the
+program that wrote the note. Each note is a digest that also covers that program, the kernel's boot
+and the file's inode, so a copy of the file proves nothing, and neither does a torn one.
 """
 
 import contextlib
@@ -13,7 +13,7 @@ import os
 from collections.abc import Iterable
 from pathlib import Path
 
-from viewq import background
+from viewq import background, process_marks
 from viewq.outcome import LOG
 from viewq.records import Claim
 
@@ -26,7 +26,7 @@ def _digest(*parts: object) -> str:
 
 class DeviceLock:
     """For one thread. It touches no file before the worker has a task, and fails only by giving
-    no proof. A child of `fork` shares the lock, and so counts as its parent's being alive.
+    no proof.
     """
 
     def __init__(self, directory: str | os.PathLike[str] | None, serial: str, *names: str) -> None:
@@ -37,15 +37,19 @@ class DeviceLock:
         self._path = Path()
         self._file: int | None = None
         self._boot = self._inode = ""
-        self._earlier_boot, self._earlier_notes = "", set[str]()
+        self._program: str | None = ""  # None if its processes cannot be marked.
+        self._earlier_boot, self._earlier_program, self._earlier_notes = "", "", set[str]()
+        self._remains = process_marks.Remains("")
         self._is_syncing = self._needs_sync = False
 
     def proves_alone_with(self, task: Claim) -> bool:
         if task.enqueued_at is None or not self._acquire():
             return False
-        # On the same hardware, nothing outlives a boot. Within one, only the lock tells.
-        place = self._inode if self._earlier_boot == self._boot else self._serial
-        return self._note(self._earlier_boot, place, task, task.resumed - 1) in self._earlier_notes
+        # On the same hardware, nothing outlives a boot.
+        is_rebooted = self._earlier_boot != self._boot
+        place = self._serial if is_rebooted else self._inode + self._earlier_program
+        note = self._note(self._earlier_boot, place, task, task.resumed - 1)
+        return note in self._earlier_notes and (is_rebooted or self._remains.are_gone())
 
     def record(self, tasks: Iterable[Claim]) -> bool:
         """Returns False if it should be tried again, since another process has the lock."""
@@ -54,9 +58,9 @@ class DeviceLock:
         if not dated or not self._acquire():
             return not dated or self._directory is None
         assert self._file is not None
-        places = [self._inode, self._serial] if self._serial else [self._inode]
+        places = [it for it in (self._program and self._inode + self._program, self._serial) if it]
         notes = [self._note(self._boot, at, task, task.resumed) for task in dated for at in places]
-        text = "\n".join([self._boot, *notes]).encode()
+        text = "\n".join([self._boot, self._program or "", *notes]).encode()
         with contextlib.suppress(OSError):  # Earlier notes stay true.
             os.pwrite(self._file, text, 0)
             os.ftruncate(self._file, len(text))
@@ -81,6 +85,13 @@ class DeviceLock:
         return _digest(boot, place, self._names, claim)
 
     def _acquire(self) -> bool:
+        # Also without the lock, since a task may be noted long after its handler has begun.
+        if self._program is not None and self._directory is not None:
+            try:
+                self._program = process_marks.mark_self()
+            except (OSError, ValueError) as failure:  # The latter for a hard limit.
+                self._program = None
+                LOG.info("After a crash, this worker will wait out its leases: %s", failure)
         if self._file is None and self._directory is not None:
             try:
                 self._lock(self._directory)
@@ -110,10 +121,12 @@ class DeviceLock:
             undo.callback(os.close, file)
             fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
             status = os.fstat(file)
-            boot, *notes = os.pread(file, status.st_size, 0).decode("latin-1").split("\n")
+            text = os.pread(file, status.st_size, 0).decode("latin-1")
             undo.pop_all()
         self._file, self._inode = file, f"inode {status.st_dev} {status.st_ino}"
-        self._earlier_boot, self._earlier_notes = boot, set(notes)
+        self._earlier_boot, self._earlier_program, *notes = (text + "\n").split("\n")
+        self._earlier_notes = set(notes)
+        self._remains = process_marks.Remains(self._earlier_program)
 
     def _sync(self) -> None:
         """The notes must outlive a power cut, and a slow disk must not hold up a renewal."""

@@ -28,6 +28,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,7 +41,7 @@ import org.jspecify.annotations.Nullable;
  * and neither does a torn one.
  *
  * <p>Java's locks end when any code in the process closes the file, as after copying it. So the
- * notes also name their process, which must have ended too.
+ * notes also name their process, which must have ended too, with all that it has started.
  *
  * <p>It is for one thread, touches no file before the worker has a task, and fails only by giving
  * no proof.
@@ -64,9 +65,11 @@ final class DeviceLock {
   private String boot = "";
   private String inode = "";
   private String process = "";
+  private boolean isMarkable = true;
   private String earlierBoot = "";
   private String earlierProcess = "";
   private Set<String> earlierNotes = Collections.emptySet();
+  private BooleanSupplier isEarlierGone = () -> false;
 
   DeviceLock(
       @Nullable Path directory,
@@ -109,7 +112,7 @@ final class DeviceLock {
       return earlierNotes.contains(note(earlierBoot, serial, task, resumed));
     }
     return earlierNotes.contains(note(boot, inode + earlierProcess, task, resumed))
-        && (earlierProcess.equals(process) || processes.hasEnded(earlierProcess));
+        && (earlierProcess.equals(process) || isEarlierGone.getAsBoolean());
   }
 
   /** Returns false if it should be tried again, since another process has the lock. */
@@ -123,7 +126,9 @@ final class DeviceLock {
     }
     StringBuilder text = new StringBuilder(boot).append('\n').append(process);
     for (ClaimedTask task : dated) {
-      text.append('\n').append(note(boot, inode + process, task, task.getResumed()));
+      if (isMarkable) {
+        text.append('\n').append(note(boot, inode + process, task, task.getResumed()));
+      }
       if (!serial.isEmpty()) {
         text.append('\n').append(note(boot, serial, task, task.getResumed()));
       }
@@ -164,6 +169,15 @@ final class DeviceLock {
 
   private @Nullable RandomAccessFile acquire() {
     Path wanted = path;
+    // Also without the lock, since a task may be noted long after its handler has begun.
+    if (isMarkable && wanted != null) {
+      try {
+        processes.markSelf();
+      } catch (IOException | SecurityException e) {
+        isMarkable = false;
+        Outcome.LOG.info("After a crash, this worker will wait out its leases: " + e);
+      }
+    }
     if (locked == null && wanted != null && OPEN.add(wanted)) {
       try {
         locked = lock(wanted);
@@ -195,6 +209,7 @@ final class DeviceLock {
         earlierBoot = lines.get(0);
         earlierProcess = lines.size() > 1 ? lines.get(1) : "";
         earlierNotes = new HashSet<>(lines);
+        isEarlierGone = processes.remainsOf(earlierProcess)::areGone;
         staysOpen = true;
       }
       return staysOpen ? file : null;

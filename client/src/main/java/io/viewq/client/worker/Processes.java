@@ -1,27 +1,57 @@
 package io.viewq.client.worker;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.Paths;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
-/** Asks Linux which boot this is, and whether a process of it has ended. */
+/**
+ * Asks Linux which boot this is, and whether a program has ended with all that it has started.
+ *
+ * <p>A child can shed its parent, its session, its environment and its descriptors, but it keeps
+ * its resource limits. Linux ignores the limit on file locks, and shows each process's to
+ * everybody. So a program sets that limit to a number of its own, its <i>mark</i>. The Python
+ * client does the same.
+ */
 final class Processes {
-  static final Processes OF_THIS_SYSTEM = new Processes(Paths.get("/proc"));
+  static final Processes OF_THIS_SYSTEM = new Processes(Paths.get("/proc"), Processes::prlimit);
 
   private static final String BOOT_ID = "sys/kernel/random/boot_id";
+  private static final Pattern MARK = Pattern.compile("Max file locks +(\\S+)");
+  private static final long MARKING_PATIENCE_SECONDS = 5;
+
+  /** Of a search, while new processes keep appearing. */
+  private static final int MOST_ROUNDS = 20;
 
   // Among the fields of a process's stat file that follow its name.
   private static final int STATE = 0;
+  private static final int PARENT = 1;
+  private static final int THREADS = 17;
   private static final int START_TIME = 19;
 
-  private final Path proc;
+  /** Sets a process's limit on file locks. */
+  interface Marker {
+    void mark(String id, String mark) throws IOException;
+  }
 
-  Processes(Path proc) {
+  private final Path proc;
+  private final Marker marker;
+
+  Processes(Path proc, Marker marker) {
     this.proc = proc;
+    this.marker = marker;
   }
 
   String boot() throws IOException {
@@ -38,28 +68,155 @@ final class Processes {
     }
   }
 
-  /** Returns this process's namespace, id and start, which no other of this boot shares. */
+  /** Returns this process's namespace, id, start and mark. No other of this boot has them all. */
   String self() throws IOException {
     String stat = read("self/stat");
-    return namespace() + " " + stat.split(" ", 2)[0] + " " + field(stat, START_TIME);
+    return String.join(" ", namespace(), idIn(stat), field(stat, START_TIME), markFor(stat));
   }
 
-  /** Takes a result of {@link #self}. A process in another container cannot be seen to end. */
-  boolean hasEnded(String process) {
-    String[] parts = process.split(" ", -1);
-    try {
-      return parts.length == 3 && parts[0].equals(namespace()) && hasEnded(parts[1], parts[2]);
-    } catch (IOException e) {
-      return false;
+  /** Marks this process and those that it has started, or fails. */
+  synchronized void markSelf() throws IOException {
+    String stat = read("self/stat");
+    String id = idIn(stat);
+    String mark = markFor(stat);
+    String former = markOf(id);
+    if (former.equals(mark)) {
+      return;
+    }
+    for (int round = 0; round < MOST_ROUNDS && !former.isEmpty(); round++) {
+      boolean areAllMarked = true;
+      for (String process : descendantsAndThen(id)) {
+        if (markOf(process).equals(former)) {
+          areAllMarked = false;
+          marker.mark(process, mark);
+          if (markOf(process).equals(former)) {
+            throw new IOException("process " + process + " does not take this program's mark");
+          }
+        }
+      }
+      if (areAllMarked) {
+        return;
+      }
+    }
+    throw new IOException("this program's processes do not take its mark");
+  }
+
+  /** Takes a result of {@link #self}. */
+  Remains remainsOf(String program) {
+    return new Remains(program.split(" ", -1));
+  }
+
+  /** What may be left of a program. That of another container cannot be seen to end. */
+  final class Remains {
+    private final String[] name;
+    private boolean areGone;
+    private String survivor = "";
+
+    private Remains(String[] name) {
+      this.name = name;
+    }
+
+    /** In doubt, they are not. */
+    boolean areGone() {
+      try {
+        areGone = areGone || (hasEnded() && !isAnyRunningWith(name[3]));
+      } catch (IOException e) {
+        // The next search may succeed.
+      }
+      return areGone;
+    }
+
+    private boolean hasEnded() throws IOException {
+      if (name.length != 4 || !name[0].equals(namespace())) {
+        return false;
+      }
+      String stat = readOf(name[1], "stat");
+      return !isRunning(stat) || !field(stat, START_TIME).equals(name[2]);
+    }
+
+    private boolean isAnyRunningWith(String mark) throws IOException {
+      if (!survivor.isEmpty() && isRunningWith(mark, survivor)) {
+        return true;
+      }
+      Set<String> seen = new HashSet<>();
+      // One may start another and end before it is looked at.
+      for (int round = 0; round < MOST_ROUNDS; round++) {
+        Set<String> unseen = all();
+        unseen.removeAll(seen);
+        for (String process : unseen) {
+          if (isRunningWith(mark, process)) {
+            survivor = process;
+            return true;
+          }
+        }
+        if (!seen.addAll(unseen)) {
+          return false;
+        }
+      }
+      return true;
     }
   }
 
-  private boolean hasEnded(String id, String startTime) throws IOException {
+  private boolean isRunningWith(String mark, String process) throws IOException {
+    return markOf(process).equals(mark) && isRunning(readOf(process, "stat"));
+  }
+
+  private static boolean isRunning(String stat) throws IOException {
+    return !stat.isEmpty() && !(field(stat, STATE).equals("Z") && field(stat, THREADS).equals("1"));
+  }
+
+  /** That process comes last, so that its mark is not there if an earlier child's has failed. */
+  private List<String> descendantsAndThen(String id) throws IOException {
+    Map<String, List<String>> children = new HashMap<>();
+    for (String process : all()) {
+      String stat = readOf(process, "stat");
+      if (isRunning(stat)) {
+        children.computeIfAbsent(field(stat, PARENT), parent -> new ArrayList<>()).add(process);
+      }
+    }
+    List<String> found = new ArrayList<>(List.of(id));
+    for (int i = 0; i < found.size(); i++) {
+      found.addAll(children.getOrDefault(found.get(i), List.of()));
+      children.remove(found.get(i));
+    }
+    found.add(found.remove(0));
+    return found;
+  }
+
+  private Set<String> all() throws IOException {
+    String[] names = proc.toFile().list((directory, name) -> Character.isDigit(name.charAt(0)));
+    if (names == null) {
+      throw new IOException(proc + " cannot be listed");
+    }
+    return new HashSet<>(List.of(names));
+  }
+
+  /** It fits a 32-bit kernel's limits. */
+  private static String markFor(String stat) throws IOException {
+    long start = Long.parseLong(field(stat, START_TIME));
+    return Long.toString((1 << 30) | ((start % 256) << 22) | Long.parseLong(idIn(stat)));
+  }
+
+  private String markOf(String process) throws IOException {
+    Matcher limit = MARK.matcher(readOf(process, "limits"));
+    return limit.find() ? limit.group(1) : "";
+  }
+
+  /** Java itself cannot set a limit. The caller looks whether this has worked. */
+  private static void prlimit(String id, String mark) throws IOException {
+    File nowhere = new File("/dev/null");
+    Process command =
+        new ProcessBuilder("prlimit", "--pid", id, "--locks=" + mark + ":")
+            .redirectInput(nowhere)
+            .redirectOutput(nowhere)
+            .redirectError(nowhere)
+            .start();
     try {
-      String stat = read(id + "/stat");
-      return !field(stat, START_TIME).equals(startTime) || field(stat, STATE).equals("Z");
-    } catch (NoSuchFileException e) {
-      return true;
+      command.waitFor(MARKING_PATIENCE_SECONDS, SECONDS);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    } finally {
+      command.destroy();
     }
   }
 
@@ -67,8 +224,24 @@ final class Processes {
     return Files.readSymbolicLink(proc.resolve("self/ns/pid")).toString();
   }
 
+  /** Returns nothing for a process that has ended, or is another user's and hidden. */
+  private String readOf(String process, String file) throws IOException {
+    try {
+      return read(process + "/" + file);
+    } catch (IOException e) {
+      if (Files.isReadable(proc.resolve(process).resolve(file))) {
+        throw e;
+      }
+      return "";
+    }
+  }
+
   private String read(String file) throws IOException {
     return new String(Files.readAllBytes(proc.resolve(file)), ISO_8859_1).trim();
+  }
+
+  private static String idIn(String stat) {
+    return stat.split(" ", 2)[0];
   }
 
   private static String field(String stat, int number) throws IOException {

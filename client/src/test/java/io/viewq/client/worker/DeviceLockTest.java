@@ -19,6 +19,7 @@ class DeviceLockTest {
   private static final ClaimedTask RESUMED = CLAIMED.toBuilder().setResumed(1).build();
 
   @TempDir private Path scratch;
+  private boolean takesMarks = true;
 
   @Test
   void aNoteCountsOnceItsLockIsFreeAndOnlyForTheNextOpening() throws IOException {
@@ -67,12 +68,52 @@ class DeviceLockTest {
     write("7/stat", stat(7, "Z", 100));
     assertThat(proves("disk", "boot 1", "")).isTrue();
     write("7/stat", stat(7, "S", 200));
+    mark("7", "unlimited");
     assertThat(proves("disk", "boot 1", "")).as("another has its id").isTrue();
     Files.delete(scratch.resolve("proc/7/stat"));
     assertThat(proves("disk", "boot 1", "")).isTrue();
 
     become(8, "pid:[2]");
     assertThat(proves("disk", "boot 1", "")).as("in another container").isFalse();
+  }
+
+  @Test
+  void norWhileAnythingThatItStartedIsLeft() throws IOException {
+    write("9/stat", stat(9, "S", 150).replace("S 0", "S 7"));
+    mark("9", "unlimited");
+    leaveNote("");
+    become(8, "pid:[1]");
+    Files.delete(scratch.resolve("proc/7/stat"));
+    write("9/stat", stat(9, "S", 150));
+    assertThat(proves("disk", "boot 1", "")).isFalse();
+
+    write("9/stat", stat(9, "Z", 150));
+    assertThat(proves("disk", "boot 1", "")).isTrue();
+  }
+
+  @Test
+  void aRealChildKeepsTheMarkWithoutItsParentSessionAndEnvironment() throws Exception {
+    Processes processes = Processes.OF_THIS_SYSTEM;
+    processes.markSelf();
+    ProcessBuilder detached =
+        new ProcessBuilder("setsid", "--fork", "env", "-i", "cat", "/proc/self/limits");
+
+    byte[] limits = detached.start().getInputStream().readAllBytes();
+
+    String mark = processes.self().split(" ", -1)[3];
+    assertThat(limits).asString().containsPattern("Max file locks +" + mark + " ");
+    assertThat(processes.remainsOf(processes.self()).areGone()).isFalse();
+  }
+
+  @Test
+  void aProgramThatCannotBeMarkedLeavesNoProofButForAReboot() throws IOException {
+    takesMarks = false;
+    leaveNote("robot 1");
+    become(8, "pid:[1]");
+    Files.delete(scratch.resolve("proc/7/stat"));
+
+    assertThat(proves("disk", "boot 1", "robot 1")).isFalse();
+    assertThat(proves("disk", "boot 2", "robot 1")).isTrue();
   }
 
   @Test
@@ -136,7 +177,7 @@ class DeviceLockTest {
     write("sys/kernel/random/boot_id", boot);
     return new DeviceLock(
         scratch.resolve(directory),
-        new Processes(scratch.resolve("proc")),
+        new Processes(scratch.resolve("proc"), this::mark),
         serial,
         List.of("dock", "robot"),
         Runnable::run);
@@ -145,13 +186,20 @@ class DeviceLockTest {
   private void become(int id, String namespace) throws IOException {
     write("self/stat", stat(id, "S", 100));
     write(id + "/stat", stat(id, "S", 100));
+    mark(String.valueOf(id), "unlimited");
     Path link = Files.createDirectories(scratch.resolve("proc/self/ns")).resolve("pid");
     Files.deleteIfExists(link);
     Files.createSymbolicLink(link, Path.of(namespace));
   }
 
+  private void mark(String id, String mark) throws IOException {
+    if (takesMarks) {
+      write(id + "/limits", "Max file locks    " + mark + "    unlimited    locks");
+    }
+  }
+
   private static String stat(int id, String state, int startTime) {
-    return id + " (a) b) " + state + " 0".repeat(18) + " " + startTime + " 0\n";
+    return id + " (a) b) " + state + " 0".repeat(16) + " 1 0 " + startTime + " 0\n";
   }
 
   private void write(String file, String text) throws IOException {

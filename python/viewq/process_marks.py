@@ -1,0 +1,133 @@
+"""Finds what is left of a program that has ended: all processes that it started, in whatever way.
+
+A child can shed its parent, its session, its environment and its descriptors, but it keeps its
+resource limits. Linux ignores the limit on file locks, and shows each process's to everybody. So a
+program sets that limit to a number of its own, its *mark*. The Java client does the same.
+"""
+
+import contextlib
+import os
+import uuid
+from collections import defaultdict
+from pathlib import Path
+
+from viewq.process import PerProcess
+
+_PROC = Path("/proc")
+_RLIMIT_LOCKS = 10
+_MOST_ROUNDS = 20  # Of a search, while new processes keep appearing.
+
+# Among the fields of a process's stat file that follow its name.
+_STATE, _PARENT, _THREADS, _START_TIME = 0, 1, 17, 19
+
+
+def _describe_self() -> str:
+    # The last part tells a program from the one that it has replaced by `exec`.
+    start = int(_stat("self")[_START_TIME])
+    mark = 1 << 30 | start % 256 << 22 | os.getpid()  # It fits a 32-bit kernel's limits.
+    return f"{_namespace()} {os.getpid()} {mark} {uuid.uuid4().hex}"
+
+
+_SELF = PerProcess(_describe_self)
+
+
+def mark_self() -> str:
+    """Marks this process and those that it has started, and returns a name for `Remains`.
+
+    Raises:
+        OSError: one of them cannot be marked.
+    """
+    name = _SELF.get()
+    mark = name.split()[2]
+    if (former := _mark_of("self")) == mark:
+        return name
+    import resource  # Wherever there is such a /proc, there is this module too.
+
+    for _ in range(_MOST_ROUNDS):
+        # This process comes last, so that its mark is not there if an earlier child's has failed.
+        unmarked = [it for it in [*_descendants(), "self"] if _mark_of(it) == former]
+        if not unmarked:
+            return name
+        for process in unmarked:
+            number = 0 if process == "self" else int(process)
+            with contextlib.suppress(ProcessLookupError):
+                resource.prlimit(number, _RLIMIT_LOCKS, (int(mark), resource.RLIM_INFINITY))
+    raise OSError("this program's processes do not take its mark")
+
+
+class Remains:
+    """What may be left of the program that `mark_self` has named, once it has let go of a lock."""
+
+    def __init__(self, name: str) -> None:
+        self._name = name
+        self._are_gone = False
+        self._survivor = ""
+
+    def are_gone(self) -> bool:
+        """In doubt, they are not."""
+        with contextlib.suppress(OSError, ValueError):
+            self._are_gone = self._are_gone or self._search()
+        return self._are_gone
+
+    def _search(self) -> bool:
+        namespace, number, mark, _ = self._name.split()
+        if self._name == _SELF.get():
+            return True  # An earlier worker of this program, whose handlers have all ended.
+        if namespace != _namespace():
+            return number == "1"  # A container's processes are not shown, but end with its first.
+        if self._survivor and _is_running_with(mark, self._survivor):
+            return False
+        seen = {str((_PROC / "self").readlink())}
+        for _round in range(_MOST_ROUNDS):  # One may start another and end before it is looked at.
+            if not (unseen := _processes() - seen):
+                return True
+            self._survivor = next((it for it in unseen if _is_running_with(mark, it)), "")
+            if self._survivor:
+                return False
+            seen |= unseen
+        return False
+
+
+def _is_running_with(mark: str, process: str) -> bool:
+    if _mark_of(process) != mark or not (stat := _stat(process)):
+        return False
+    return stat[_STATE] != "Z" or stat[_THREADS] != "1"
+
+
+def _descendants() -> list[str]:
+    children = defaultdict(list)
+    for process in _processes():
+        if stat := _stat(process):
+            children[stat[_PARENT]].append(process)
+    found = children.pop(own := str((_PROC / "self").readlink()), [])
+    for process in found:
+        found += children.pop(process, [])
+    if found and own != str(os.getpid()):
+        raise OSError("/proc is another PID namespace's")
+    return found
+
+
+def _processes() -> set[str]:
+    return {entry.name for entry in _PROC.iterdir() if entry.name.isdigit()}
+
+
+def _namespace() -> str:
+    return str((_PROC / "self/ns/pid").readlink())
+
+
+def _mark_of(process: str) -> str:
+    return "".join(_read(process, "limits").partition("Max file locks")[2].split()[:1])
+
+
+def _stat(process: str) -> list[str]:
+    return _read(process, "stat").rpartition(")")[2].split()
+
+
+def _read(process: str, file: str) -> str:
+    """Returns nothing for a process that has ended, or is another user's and hidden."""
+    try:
+        return (_PROC / process / file).read_text("latin-1")
+    except (FileNotFoundError, ProcessLookupError, PermissionError):
+        if process == "self":
+            raise
+        return ""
