@@ -50,6 +50,12 @@ class LateAnswersTest(ScriptedTest):
         self.play(late({"worker": "w", "held": [CLAIM]}), Step(body={"held": []}))
         self.assertEqual(self.zone.held_by("w"), [])
 
+    def test_a_late_opening_holds_nothing_that_a_later_session_has_inherited(self) -> None:
+        opened = late({"session": "c-0-7", "worker": "w", "held": [CLAIM]})
+        for generation, held in (7, [TASK]), (8, []):
+            self.play(opened, Step(body={"held": [CLAIM], "generation": generation}))
+            self.assertEqual(self.zone.open_session("w").held, held)
+
     def test_a_resolved_claim_says_what_it_has_lost(self) -> None:
         done = {"outcome": "done", "status": 200, "result": {"tasks": [CLAIM]}}
         self.play(late(done), Step(body=done | {"revoked": ["a"]}))

@@ -76,9 +76,9 @@ class RetriesTest(ScriptedTest):
 
         self.assertEqual([task.id for task in self.session.claim("q", max=2)], ["b"])
 
-    def test_a_repeated_opening_has_one_key_and_reads_what_is_held_now(self) -> None:
-        replay = {"session": "t", "worker": "w", "held": [CLAIM], "replayed": True}
-        seen = self.play(LOST, Step(body=replay), Step(body={"worker": "w", "held": []}))
+    def test_a_repeated_opening_has_one_key_and_lists_no_task_of_a_successor(self) -> None:
+        replay = {"session": "t", "worker": "w", "held": [], "replayed": True}
+        seen = self.play(LOST, Step(body=replay), Step(body={"worker": "w", "held": [CLAIM]}))
 
         self.assertEqual(self.zone.open_session("w").held, [])
         self.assertEqual(seen[0].key, seen[1].key)
@@ -115,13 +115,6 @@ class RetriesTest(ScriptedTest):
         self.play(stranger)
         with self.assertRaisesRegex(viewq.AccessError, "wrong_cluster"):
             self.session.cancel("a")
-
-    def test_an_opening_is_in_doubt_if_what_is_held_cannot_be_read(self) -> None:
-        replay = {"session": "t", "worker": "w", "held": [], "replayed": True}
-        self.play(LOST, Step(body=replay), refusal(401, "unauthenticated"))
-
-        with self.assertRaisesRegex(viewq.OutcomeUnknownError, "superseding"):
-            self.zone.open_session("w")
 
     def test_a_page_that_does_not_blame_the_request_leaves_it_in_doubt(self) -> None:
         for page in (Step(200, "Welcome"), Step(524, "The origin timed out")):

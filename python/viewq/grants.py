@@ -3,11 +3,17 @@
 A replay would be as long on its way as the answer was, and so as old.
 """
 
+import re
 from collections.abc import Mapping
 from typing import Any
 from urllib.parse import quote
 
 from viewq.request import Request
+
+
+def generation_of(session_id: str) -> int | None:
+    digits = re.search(r"[0-9]+$", session_id)
+    return int(digits[0]) if digits else None
 
 
 def check_of(request: Request, late: Mapping[str, Any]) -> Request:
@@ -29,6 +35,8 @@ def updated(late: Mapping[str, Any], current: Mapping[str, Any]) -> dict[str, An
         kept = [task for task in current["held"] if task["token"] in payloads]
         held = [task | {"payload": payloads[task["token"]]} for task in kept]
         if "session" in late:  # What has been claimed since is a later session's.
+            if generation_of(late["session"]) not in (None, current.get("generation")):
+                return {**late, "held": [], "held_truncated": False}  # That has inherited it all.
             return {**late, "held": held}
         if len(kept) == len(current["held"]):
             return {**current, "held": held}

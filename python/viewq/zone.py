@@ -8,8 +8,8 @@ from operator import itemgetter
 from typing import Any, Literal
 from urllib.parse import quote, urlencode
 
-from viewq.fate import outcome_unknown
 from viewq.feed import EventPages, Flattened, ListingPages, events_in, read_page
+from viewq.grants import generation_of
 from viewq.records import (
     Claim,
     Enqueued,
@@ -72,7 +72,7 @@ class Zone:
 
         In place of an expired session, it supersedes none that is newer than that one.
         """
-        generation = re.search(r"[0-9]+$", expired_id)
+        generation = generation_of(expired_id)
         # Without the key, a late copy of this request would supersede the session that it opened.
         path = f"{self._path}/sessions"
         request = Request(
@@ -81,14 +81,9 @@ class Zone:
             opening_key=key,
             is_change=bool(worker),
             gives_tasks=_has_held,
-            newest_replaceable=int(generation[0]) if generation else math.inf,
+            newest_replaceable=math.inf if generation is None else generation,
         )
         opened = self._transport.call(request, deadline)
-        if opened.get("replayed") and worker:
-            try:
-                opened |= self._holdings(worker, deadline)  # Its `held` may be out of date.
-            except Exception as failure:
-                raise outcome_unknown("", failure) from failure
         writer = Writer(
             self._transport, self._path, opened["session"], before_send, is_ordered=is_ordered
         )

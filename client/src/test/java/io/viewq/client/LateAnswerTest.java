@@ -30,6 +30,8 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.FutureTask;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Answers that say that a worker holds a task which it has lost since. */
 class LateAnswerTest extends ScriptedTest {
@@ -209,8 +211,9 @@ class LateAnswerTest extends ScriptedTest {
     assertThat(claim.get()).containsExactly(held("kept", 1));
   }
 
-  @Test
-  void soIsWhatAnOpeningSaysIsHeld() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void soIsWhatAnOpeningSaysIsHeld(boolean isSuperseded) throws Exception {
     cluster.answersOpenings = false;
     cluster.placeOn(1);
     ViewqClient client = cluster.client().minHedgeDelay(HEDGE).build();
@@ -220,15 +223,16 @@ class LateAnswerTest extends ScriptedTest {
     List<ClaimedTask> held = List.of(held("kept", 1), held("lost", 2), held("claimed anew", 3));
     first.answer(
         Reply.newBuilder()
-            .setSessionOpened(SessionOpened.newBuilder().setWorker("robot").addAllHeld(held)));
+            .setSessionOpened(SessionOpened.newBuilder().setSession("c-0-7").setWorker("robot").addAllHeld(held)));
 
     Received check = cluster.next();
     assertThat(check.request().getGetWorker().getWorker()).isEqualTo("robot");
     WorkerInfo.Builder now =
         WorkerInfo.newBuilder().addHeld(held("kept", 1)).addHeld(held("claimed anew", 4));
+    now.setGeneration(isSuperseded ? 8 : 7);
     check.answer(Payloads.leftOutOf(Reply.newBuilder().setWorker(now).build()).toBuilder());
 
-    assertThat(session.get().held()).containsExactly(held("kept", 1));
+    assertThat(session.get().held()).isEqualTo(isSuperseded ? List.of() : List.of(held("kept", 1)));
   }
 
   @Test

@@ -5,6 +5,7 @@ import io.viewq.protocol.wire.GetOperation;
 import io.viewq.protocol.wire.GetWorker;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
+import io.viewq.protocol.wire.SessionOpened;
 import io.viewq.protocol.wire.WorkerInfo;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -51,8 +52,7 @@ final class GrantCheck {
     }
     Reply.Builder updated = late.toBuilder();
     if (late.hasSessionOpened()) {
-      List<ClaimedTask> held = stillHeld(late.getSessionOpened().getHeldList(), current);
-      updated.setSessionOpened(late.getSessionOpened().toBuilder().clearHeld().addAllHeld(held));
+      updated.setSessionOpened(withWhatIsStillHeld(late.getSessionOpened(), current));
     } else if (late.hasWorker()) {
       return withLatePayloads(current);
     } else {
@@ -61,6 +61,15 @@ final class GrantCheck {
       updated.setReplayed(late.getReplayed() || !late.hasResolved());
     }
     return updated.build();
+  }
+
+  /** A later session has inherited all that a superseded one held. */
+  private static SessionOpened.Builder withWhatIsStillHeld(SessionOpened opened, Reply current) {
+    long newest = current.getWorker().getGeneration();
+    SessionOpened.Builder updated = opened.toBuilder().clearHeld();
+    return Generations.of(opened.getSession()).orElse(newest) == newest
+        ? updated.addAllHeld(stillHeld(opened.getHeldList(), current))
+        : updated.clearHeldTruncated();
   }
 
   /** A list without the newer claims was never true, unless it is cut before them anyway. */
