@@ -6,6 +6,8 @@ import multiprocessing
 import os
 import pickle
 import socket
+import subprocess
+import sys
 import threading
 from collections.abc import Callable
 from pathlib import Path
@@ -16,6 +18,21 @@ from scripted import OPENED, ScriptedTest, Step, at_each_line_of_shared_state, r
 from viewq import background, clock, exact
 from viewq.job import Tenure
 from viewq.outcome import UNWANTED, Completion, outcome_of
+
+# The hook that is registered first runs last. It leaves a signal for the next Python code.
+SIGNAL_DURING_A_FORK = """
+import _thread, os, threading
+os.register_at_fork(before=_thread.interrupt_main)
+from viewq import tls
+try:
+    os.fork() or os._exit(0)
+    os.wait()
+except KeyboardInterrupt:
+    pass
+call = threading.Thread(target=tls.between_forks, args=[lambda: os._exit(7)], daemon=True)
+call.start()
+call.join(20)
+"""
 
 
 def local_ports() -> set[int]:
@@ -58,6 +75,10 @@ class ForkTest(ScriptedTest):
         zone, served = self.connect(timeout_s=120), threading.Event()
         with at_each_line_of_shared_state(fork_in_another_thread):
             zone.open_session("parent")
+
+    def test_a_signal_during_a_fork_holds_back_no_later_call_with_tls(self) -> None:
+        program = [sys.executable, "-c", SIGNAL_DURING_A_FORK]
+        self.assertEqual(subprocess.run(program, capture_output=True, check=False).returncode, 7)
 
     def test_an_inherited_session_refuses_to_be_used(self) -> None:
         seen = self.play(Step())

@@ -24,6 +24,7 @@ _LONGEST_END_S = 5.0
 # A lock around all calls would have them wait for each other, and for every busy thread.
 _calling: set[int] = set()
 _forking: set[int] = set()
+_one_fork = threading.RLock()  # So that the end of a fork may empty that set.
 
 # The native ID of each of the last threads to end, and when another thread may have that ID.
 _ending: collections.deque[tuple[int, float]] = collections.deque(maxlen=1024)
@@ -95,8 +96,13 @@ def _forget_threads() -> None:
 
 
 if hasattr(os, "register_at_fork"):
+    # No hook after the fork in the parent is Python code: a signal's handler would run as that
+    # began, and could raise. The hooks before it run in reverse order.
     os.register_at_fork(
-        before=_before_fork,
-        after_in_parent=lambda: _forking.discard(threading.get_ident()),
-        after_in_child=_forget_threads,
+        before=_before_fork, after_in_parent=_forking.clear, after_in_child=_forget_threads
+    )
+    os.register_at_fork(
+        before=_one_fork.acquire,
+        after_in_parent=_one_fork.release,
+        after_in_child=_one_fork.release,
     )
