@@ -108,11 +108,55 @@ class WorkerTest(ScriptedTest):
         threading.Thread(target=worker.run).start()
         eventually(lambda: len(seen) > 4)
 
-        self.assertTrue(worker.stop(20))
+        self.assertFalse(worker.stop(20))  # Its result has had to wait too.
 
         self.assertEqual([sent.verb for sent in seen[4:]], ["extend"])
         # Its own is 600,000, and a restart can hide a fifteenth of the other's.
         self.assertGreater(seen[4].body["lease_ms"], 910_000)
+
+    def test_a_result_is_reported_after_that_wait_and_its_handler_does_not_run_again(self) -> None:
+        inherited = opened(TASK | {"resumed": 2, "lease_ms": 0, "token": 6})
+        answers = {"sessions": [OPENED, inherited], "claim": [CLAIMED], "extend": [Step()] * 99}
+        answers["complete"], reports = [EXPIRED], []
+
+        def answer(sent: Seen) -> Step:
+            if sent.verb == "complete":
+                reports.append((sent.body["token"], sent.body["result"]))
+            return (answers.get(sent.verb) or [SUPERSEDED]).pop(0)
+
+        with mock.patch.object(self.script, "next_step", answer):
+            self.assertRaises(viewq.SessionEndedError, self.make(lambda: len(self.tokens)).run)
+
+        self.assertEqual((self.tokens, set(reports)), ([5], {(5, 1), (6, 1)}))
+
+    def test_a_job_stops_from_its_sessions_expiry_until_its_task_is_renewed(self) -> None:
+        runs, is_resumed = [], threading.Event()
+
+        def handle(job: viewq.Job) -> None:
+            runs.append(job)
+            job.sleep(0 if job.is_resumed else 600)
+
+        def answer(sent: Seen) -> Step:
+            if not runs:
+                return {"sessions": OPENED, "claim": CLAIMED}.get(sent.verb, Step())
+            if sent.verb == "sessions":
+                quarantined = refusal(503, "no_quorum", cause="quarantined")
+                return opened(TASK | {"token": 6}) if is_resumed.is_set() else quarantined
+            if sent.verb == "extend":
+                return Step() if sent.body["token"] == 6 else EXPIRED
+            return SUPERSEDED if sent.verb == "complete" else Step()
+
+        self.enterContext(mock.patch.object(self.script, "next_step", answer))
+        worker = viewq.Worker(self.zone, "w", "q", handle, lease_ms=600_000, heartbeat_s=0.1)
+        running = self.enterContext(ThreadPoolExecutor()).submit(worker.run)
+        self.addCleanup(worker.stop)
+
+        eventually(lambda: runs and runs[0].stop_reason == "lost" and "lapsed" in runs[0]._given)
+        self.assertEqual(len(runs), 1)
+        is_resumed.set()
+
+        self.assertIsInstance(running.exception(60), viewq.SessionEndedError)
+        self.assertEqual([job.task.token for job in runs], [5, 6])
 
     def test_a_crash_loop_does_not_lengthen_that_lease_at_each_turn(self) -> None:
         seen = self.play(opened(TASK | {"resumed": 4}), SUPERSEDED)

@@ -13,6 +13,8 @@ from viewq.records import Claim
 
 StopReason = Literal["lost", "lapsed", "cancelled", "stopping"]
 
+HALTING_SHARE = 0.1  # Of a lease. It is for a clock that runs slow, and for coming to a halt.
+
 
 class JobStoppedError(Exception):
     """The handler must stop. If it lets this pass, its worker does what `reason` calls for."""
@@ -60,8 +62,9 @@ class Tenure:
     A handler may hand its job to a child of `fork`, so what a job reads is in shared memory.
     """
 
-    def __init__(self, task: Claim, *, is_begun: bool) -> None:
+    def __init__(self, task: Claim, lease_ms: int = 0, *, is_begun: bool) -> None:
         self.task = task
+        self.lease_ms = lease_ms
         self.is_begun = is_begun  # A handler may have worked on it, here or before a reboot.
         self.told = _SharedReasons()
         self.next_alarm: concurrent.futures.Future[None] = concurrent.futures.Future()
@@ -79,6 +82,10 @@ class Tenure:
 
     def tell(self, reason: StopReason) -> None:
         self.told.add(reason)
+        self.wake_handler()
+
+    def lapse(self) -> None:
+        self.sure_until = -math.inf
         self.wake_handler()
 
     def wake_handler(self) -> None:
@@ -112,12 +119,15 @@ class Job:
             self._given.add(reason)
         return reason
 
-    def _end(self) -> None:
+    def _stop_leftovers(self) -> None:
         """A thread or child that the handler has left must not go on beside the task's next run."""
-        if self._is_in_child():
-            return
         self._told.add("lost")
         self._tenure.wake_handler()
+
+    def _end(self) -> None:
+        if self._is_in_child():
+            return
+        self._stop_leftovers()
         # A program may keep its jobs, and a process can have only some 65,000 mappings.
         self._tenure = _NO_TENURE
         for reasons in self._told, self._given, self._raised_in_children:

@@ -16,7 +16,7 @@ from viewq import background, clock
 from viewq.cancelling import Scope
 from viewq.device_lock import DeviceLock
 from viewq.errors import AccessError, OutcomeUnknownError, TaskError, ViewqError
-from viewq.job import Job, Tenure
+from viewq.job import HALTING_SHARE, Job, Tenure
 from viewq.outcome import LOG, UNWANTED, Completion, Return, outcome_of, refused
 from viewq.records import Change, Claim, Order
 from viewq.session import Session
@@ -28,7 +28,6 @@ STOP_PATIENCE_S = 2.0
 LONGEST_NAP_S = 0.25
 
 _CLAIM_WAIT_MS = 50_000
-_SURE_SHARE = 0.9  # Of a lease. The rest is for a clock that runs slow, and for coming to a halt.
 _RETRY_S = 0.25
 _PLAIN_REPORT_AFTER_S = 1.0  # A full disk refuses a report that claims, or has a long reason.
 _HEARTBEATS_PER_CHECK = 25  # A recovery can give it a task back, and nothing tells it so.
@@ -60,8 +59,7 @@ class Plan:
 
 class _Held(Tenure):
     def __init__(self, task: Claim, lease_ms: int, *, is_begun: bool) -> None:
-        super().__init__(task, is_begun=is_begun)
-        self.lease_ms = lease_ms
+        super().__init__(task, lease_ms, is_begun=is_begun)
         self.renew_at = -math.inf
         # The highest token that the worker knew of as it last asked for a renewal, and the same
         # for the last that succeeded: it was still held after that token's claim.
@@ -171,6 +169,7 @@ class WorkerLoop:
             self._fail(failure)
         if self._token_read is not None:
             self._token_read.cancel()
+        self.has_left_tasks |= any(isinstance(held.outcome, Completion) for held in self._held)
         if not any(held.is_running for held in self._held):
             self._device_lock.release(keeps_notes=self.has_left_tasks or bool(self._held))
         self.has_ended = True
@@ -368,8 +367,10 @@ class WorkerLoop:
 
     def _note_lease(self, held: _Held, asked_at: float) -> None:
         """A lease may have begun as early as it was asked for, however late the answer came."""
+        if self._session is None:
+            return  # The answer is older than the news that its session has expired.
         lease_s = held.lease_ms / 1000
-        held.sure_until = asked_at + _SURE_SHARE * lease_s
+        held.sure_until = asked_at + (1 - HALTING_SHARE) * lease_s
         held.renew_at = min(asked_at + lease_s / 3, clock.now() + self._plan.heartbeat_s)
 
     def _report(
@@ -501,7 +502,8 @@ class WorkerLoop:
             if held is not None and not (is_reopened and task.resumed > 1):
                 unlisted.pop(key(task)).task = task
             elif is_reopened or task.token not in known:
-                self._adopt(task, found.leases_ms[task.queue])
+                # A report frees the task's locks, so it too waits for any other process to halt.
+                self._adopt(task, found.leases_ms[task.queue], held.outcome if held else None)
         # Beyond the end of a cut list, renewals decide. Those of a new session cannot, since they
         # would not show that another process has had the task meanwhile.
         if is_reopened or not found.is_truncated:
@@ -509,7 +511,7 @@ class WorkerLoop:
                 held.tell("lost")
         self._may_inherit &= found.session.is_held_truncated and bool(found.tasks)
 
-    def _adopt(self, task: Claim, lease_ms: int) -> None:
+    def _adopt(self, task: Claim, lease_ms: int, outcome: Completion | Return | None) -> None:
         # A recovery can undo a report, and keep the session. Tokens only rise.
         is_begun = self._may_inherit or task.token <= self._newest_begun_token
         self._held.append(held := _Held(task, lease_ms, is_begun=is_begun))
@@ -522,6 +524,7 @@ class WorkerLoop:
             if task.resumed > self._plan.max_resumes:
                 held.most_passed_on_ms = task.lease_ms  # Or a crash loop's margins would add up.
                 held.outcome = Return(f"its worker restarted {task.resumed} times while holding it")
+        held.outcome = outcome or held.outcome
 
     def _may_call(self, *, is_light: bool) -> bool:
         return (self._light_calls if is_light else self._calls - self._light_calls) < _MAX_CALLS
@@ -597,6 +600,10 @@ class WorkerLoop:
             self._undecided.append(operation_id)
         if isinstance(error, ViewqError) and error.code == "session_expired":
             self._session, self._opening_key = None, str(uuid.uuid4())
+            # A recovery may have lost any claim, and its quarantine holds back the list of them.
+            for held in self._held:
+                held.lapse()
+                held.renew_at = -math.inf
 
     def _fail(self, failure: Exception) -> None:
         self.failure = self.failure or failure

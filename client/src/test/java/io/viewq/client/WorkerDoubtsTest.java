@@ -84,6 +84,24 @@ class WorkerDoubtsTest extends ScriptedTest {
   }
 
   @Test
+  void itsResultIsReportedAfterThatWaitAndItsHandlerDoesNotRunAgain() throws Exception {
+    cluster.answersOpenings = false;
+    completion.refuse(ErrorCode.SESSION_EXPIRED);
+
+    var inherited = TASK.toBuilder().setResumed(2).setLeaseMs(0).setToken(6);
+    var opened = SessionOpened.newBuilder().setSession("second").addHeld(inherited);
+    cluster
+        .next(copy -> copy.request().hasOpenSession())
+        .answer(Reply.newBuilder().setSessionOpened(opened));
+    Received write = nextWrite();
+    for (; write.write().getComplete().getToken() != 6; write = nextWrite()) {
+      write.answer(Reply.newBuilder());
+    }
+
+    assertThat(write.write().getComplete().getResult().toStringUtf8()).isEqualTo("false");
+  }
+
+  @Test
   void aCrashLoopDoesNotLengthenThatLeaseAtEachTurn() throws Exception {
     cluster.answersOpenings = false;
     completion.refuse(ErrorCode.SESSION_EXPIRED);

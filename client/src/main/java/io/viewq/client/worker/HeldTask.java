@@ -83,6 +83,12 @@ final class HeldTask {
     renewAt = Math.min(askedAt + leaseMillis / 3, nextHeartbeat);
   }
 
+  /** Its handler must stop, until a renewal has succeeded. */
+  void lapse() {
+    sureUntil = 0;
+    renewAt = 0;
+  }
+
   /**
    * Two tasks with one lock either are both held, which its capacity may allow, or the older is
    * lost. They clash until that one has been shown to outlast the other's claim.

@@ -139,6 +139,9 @@ final class WorkerLoop {
     if (tokenRead != null) {
       tokenRead.cancel(/* mayInterruptIfRunning= */ false);
     }
+    if (held.stream().anyMatch(task -> task.outcome != null && task.outcome.isCompletion())) {
+      hasLeftTasks = true;
+    }
     if (running() == 0) {
       deviceLock.release(/* keepsNotes= */ hasLeftTasks || !held.isEmpty());
     }
@@ -391,11 +394,18 @@ final class WorkerLoop {
   private void takeClaims(List<ClaimedTask> claimed, long askedAt) {
     for (ClaimedTask each : claimed) {
       HeldTask task = new HeldTask(each, each.getLeaseMs());
-      task.noteLease(askedAt, clock.now() + plan.heartbeatMillis);
+      noteLease(task, askedAt);
       task.heldAfterToken = claimed.get(claimed.size() - 1).getToken();
       noteAlone(task, each);
       held.add(task);
       hasClaimed = true;
+    }
+  }
+
+  private void noteLease(HeldTask task, long askedAt) {
+    // Otherwise the answer is older than the news that its session has expired.
+    if (session != null) {
+      task.noteLease(askedAt, clock.now() + plan.heartbeatMillis);
     }
   }
 
@@ -418,7 +428,7 @@ final class WorkerLoop {
           if (changed.getCancelRequested()) {
             task.tell(StopReason.CANCELLED);
           }
-          task.noteLease(now, clock.now() + plan.heartbeatMillis);
+          noteLease(task, now);
           task.heldAfterToken = Math.max(task.heldAfterToken, newestToken);
           noteAlone(task, renewed);
         });
@@ -503,6 +513,8 @@ final class WorkerLoop {
         // Any other opening may be another process's, since a restore takes the count back.
         known.tell(StopReason.LOST);
         adopt(listed);
+        // A report frees the task's locks, so it too waits for any other process to halt.
+        listed.outcome = known.outcome != null ? known.outcome : listed.outcome;
       } else {
         known.task = listed.task;
       }
@@ -603,6 +615,8 @@ final class WorkerLoop {
       if (code == ErrorCode.SESSION_EXPIRED && session != null) {
         opening = plan.zone.reopen(session);
         session = null;
+        // A recovery may have lost any claim, and its quarantine holds back the list of them.
+        held.forEach(HeldTask::lapse);
       }
     } else if (!(error instanceof CancellationException)) {
       fail(error);
