@@ -285,6 +285,8 @@ class Worker:
         except asyncio.CancelledError:
             await self.stop()
             raise
+        finally:
+            self._callbacks.delay_exit_for(self._blocking.stop)
         await self._callbacks.finish()
 
     async def stop(self, grace_s: float = 0) -> bool:

@@ -5,10 +5,13 @@ import concurrent.futures
 import contextvars
 import inspect
 import math
+import threading
+import time
 from collections.abc import Awaitable, Callable
+from typing import Any
 
-from viewq import clock, waits
-from viewq.job import Job, JobStoppedError, StopReason
+from viewq import aio_threads, clock, waits
+from viewq.job import HALTING_SHARE, Job, JobStoppedError, StopReason
 from viewq.outcome import LOG
 from viewq.worker_loop import LONGEST_NAP_S, STOP_PATIENCE_S
 
@@ -22,14 +25,46 @@ class Callbacks:
         self._loop = asyncio.get_running_loop()
         self._has_run_ended = has_run_ended
         self._begun: set[asyncio.Future[object]] = set()
+        self._halting: set[Job] = set()  # Their handlers have ended, and may have left threads.
 
     def handle(self, handler: Callable[[Job], Awaitable[object]], job: Job) -> object:
-        """Blocks until the coroutine has ended, also after a cancel: till then it may be moving."""
+        """Blocks for as long as the device may be moving, also after a cancel."""
+        on_threads: set[concurrent.futures.Future[Any]] = set()
+        try:
+            return self._run(handler, job, on_threads)
+        except BaseException:
+            # The device has this long to halt. A thread that outlasts it is not moving it.
+            halts_by = clock.now() + HALTING_SHARE * job._tenure.lease_ms / 1000
+            job._stop_leftovers()
+            self._halting.add(job)
+            while clock.now() < halts_by and (left := [*on_threads.copy()]):
+                waits.await_first(min(halts_by, clock.now() + LONGEST_NAP_S), *left)
+            self._halting.discard(job)
+            raise
+
+    def delay_exit_for(self, report: Callable[[], object]) -> None:
+        """Python waits for such threads as it exits, but would not for the reports after them."""
+
+        def linger() -> None:
+            while self._halting:
+                time.sleep(LONGEST_NAP_S)
+            report()
+
+        if self._halting:
+            threading.Thread(target=linger, name="viewq exit", daemon=False).start()
+
+    def _run(
+        self,
+        handler: Callable[[Job], Awaitable[object]],
+        job: Job,
+        on_threads: set[concurrent.futures.Future[Any]],
+    ) -> object:
         tasks: list[asyncio.Task[object] | None] = []
 
         async def run() -> object:
             tasks.append(asyncio.current_task())
             ORIGIN.set(tasks[0])
+            aio_threads.follow(on_threads)
             if (late := job.stop_reason) in ("lost", "lapsed"):  # The loop may have been blocked.
                 raise JobStoppedError(late)
             returned: object = handler(job)  # A plain function has done its work by now.

@@ -223,7 +223,11 @@ class LateAnswerTest extends ScriptedTest {
     List<ClaimedTask> held = List.of(held("kept", 1), held("lost", 2), held("claimed anew", 3));
     first.answer(
         Reply.newBuilder()
-            .setSessionOpened(SessionOpened.newBuilder().setSession("c-0-7").setWorker("robot").addAllHeld(held)));
+            .setSessionOpened(
+                SessionOpened.newBuilder()
+                    .setSession("c-0-7")
+                    .setWorker("robot")
+                    .addAllHeld(held)));
 
     Received check = cluster.next();
     assertThat(check.request().getGetWorker().getWorker()).isEqualTo("robot");
