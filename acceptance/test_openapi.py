@@ -386,6 +386,17 @@ class OpenApiTest(unittest.TestCase):
             self.assertTrue(self.call("readGap", {**question, "unfinished_from": ""})["unfinished"])
             self.assertTrue(self.call("readGap", {**question, "queues_from": ""})["queues"])
             self.assertEqual(self.call("readGap", {**question, "serving": True}), {})
+            self.tour_what_was_left_out()
+
+    def tour_what_was_left_out(self) -> None:
+        """The test writes the list, since only a race leaves a recovery something to put there."""
+        file = "set-aside/tasks-left-out-of-group-6-after-9-events.jsonl"
+        path = self.cluster.directory / "n1/data" / file
+        path.parent.mkdir(exist_ok=True)
+        path.write_text('{"event": "enqueued"}\n')
+        page = self.call("readLeftOut", {"file": file})
+        self.assertEqual(page, {"lines": ['{"event": "enqueued"}'], "whole": True})
+        self.assertIn("error", self.call("readLeftOut", {"file": "set-aside/../identity"}))
 
     def tour_lost_history(self) -> None:
         """n1, which has the directory, goes back to before a move, and then loses its data."""
