@@ -22,7 +22,7 @@ A promotion from a surviving replica takes the same path. The assumption is gone
 
 - `EraScenariosTest`: the test that asserted the wrong outcome now asserts the right one.
 - `DoubtfulTailScenariosTest`: a follower that was cut off with its sequencer, a busy survivor of either role, an idle group's last write, a full disk, and a majority of disks.
-- `SurvivingReplicaTest`, `LeftOutEntriesTest`, `RecoverCommandTest`, and the planted bug `recovery-keeps-doubtful-tail`.
+- `SurvivingReplicaTest`, `LeftOutEntriesTest`, and `RecoverCommandTest`.
 
 ## Still open
 
