@@ -49,6 +49,7 @@ class Seen:
     cluster: str
     replaces: str
     payloads: str
+    promoted: str
 
 
 OPENED = Step(body={"session": "s", "worker": "w", "held": []})
@@ -58,6 +59,11 @@ SILENT = Step(0, is_silent=True)
 
 def refusal(status: int, code: str, **details: str) -> Step:
     return Step(status, {"error": {"code": code, "message": "No.", **details}})
+
+
+def promotion(stamp: str, named: str) -> str:
+    """Returns the headers of a node whose map has those promotions, if any."""
+    return f"Viewq-Map: {stamp}\r\n" + (f"Viewq-Promoted: {named}\r\n" if named else "")
 
 
 def mismatch(generation: int) -> Step:
@@ -128,7 +134,8 @@ class Handler(http.server.BaseHTTPRequestHandler):
         verb, key = self.path.rpartition("/")[2], self.headers.get("Idempotency-Key", "")
         ip, port = self.connection.getsockname()
         named = (
-            self.headers.get(f"Viewq-{name}", "") for name in ("Cluster", "Replaces", "Payloads")
+            self.headers.get(f"Viewq-{name}", "")
+            for name in ("Cluster", "Replaces", "Payloads", "Promoted")
         )
         step = script.next_step(
             Seen(port, self.client_address[1], verb, key, body, time.monotonic(), ip, *named)

@@ -19,6 +19,7 @@ from scripted import (
     Step,
     eventually,
     mismatch,
+    promotion,
     refusal,
 )
 
@@ -54,6 +55,20 @@ class RecipeTest(ScriptedTest):
             self.play(LOST, refusal(404, "task_not_found"))
             status, _ = self.load()["write"](self.nodes, "/v1/zones/z/enqueue", operation_id, {})
             self.assertEqual(status, expected)
+
+    def test_it_repeats_the_promotions_of_the_newest_map_that_named_any(self) -> None:
+        recipe = self.load()
+        for stamp, named, repeated in (
+            ("c:5", "c:2=5", "c:2=5"),
+            ("c:4", "c:2=3", "c:2=5"),  # An old side.
+            ("c:9", "c:2=8", "c:2=8"),  # An undoing.
+            ("c:12", "", "c:2=8"),  # The old data has been discarded.
+            ("d:3", "d:2=3", "d:2=3"),  # A restored cluster.
+        ):
+            seen = self.play(Step(headers=promotion(stamp, named)), Step())
+            for _ in range(2):
+                recipe["write"](self.nodes, "/v1/zones/z/cancel", "s:1", {"wait_ms": 30_000})
+            self.assertEqual(seen[-1].promoted, repeated)
 
     def test_the_second_copy_takes_a_standby_that_is_replaced_when_lost(self) -> None:
         recipe = self.load()

@@ -1,10 +1,12 @@
 """The site is the first node, and its standby the second."""
 
+import concurrent.futures
 import dataclasses
+import threading
 import unittest.mock
 
 import viewq
-from scripted import LOST, OPENED, ScriptedTest, Step, eventually, refusal
+from scripted import LOST, OPENED, ScriptedTest, Step, eventually, promotion, refusal
 
 
 class StandbySiteTest(ScriptedTest):
@@ -69,6 +71,37 @@ class StandbySiteTest(ScriptedTest):
         self.open(viewq.Client(self.nodes[0], standby_nodes=self.nodes[1], timeout_s=20))
 
         self.assertEqual(self.script.seen[-1].port, self.ports[2])
+
+    def test_requests_repeat_the_promotions_of_the_newest_map_that_named_any(self) -> None:
+        for stamp, named, repeated in (
+            ("c:5", "c:2=5", "c:2=5"),
+            ("c:4", "c:2=3", "c:2=5"),  # An old side.
+            ("c:9", "c:2=8", "c:2=8"),  # An undoing.
+            ("c:12", "", "c:2=8"),  # The old data has been discarded.
+            ("d:3", "d:2=3", "d:2=3"),  # A restored cluster.
+        ):
+            seen = self.play(Step(headers=promotion(stamp, named)), Step())
+            self.session.cancel("a")
+            self.session.cancel("a")
+            self.assertEqual(seen[-1].promoted, repeated)
+
+    def test_the_old_sides_answer_to_an_earlier_copy_does_not_count(self) -> None:
+        followed = threading.Event()
+        old = Step(body={"state": "dead"}, headers=promotion("c:1", ""), stall=(0, followed.wait))
+        new = Step(headers=promotion("c:5", "c:2=5"))
+        self.enterContext(unittest.mock.patch("viewq.nodes.MIN_HEDGE_S", 30))
+        self.enterContext(unittest.mock.patch("viewq.nodes.MAX_HEDGE_S", 30))
+        self.play(OPENED)
+        zone = self.connect(timeout_s=20)
+        session, other = zone.open_session("w"), zone.open_session("x")
+        seen = self.play(old, new)
+
+        with concurrent.futures.ThreadPoolExecutor() as threads:
+            earlier = threads.submit(session.cancel, "a")
+            eventually(lambda: seen)
+            other.cancel("b")
+            followed.set()
+            self.assertEqual(earlier.result().state, "ready")
 
     def test_wrong_settings_are_refused_at_once(self) -> None:
         with self.assertRaisesRegex(ValueError, "HOST:PORT"):

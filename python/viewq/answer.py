@@ -18,6 +18,10 @@ class MapVersion(NamedTuple):
     cluster_id: str
     number: int
 
+    def is_older_than(self, other: "MapVersion") -> bool:
+        """A restored cluster has another id, and counts its versions anew."""
+        return self.cluster_id == other.cluster_id and self.number < other.number
+
 
 NO_MAP = MapVersion("", 0)
 """Stands for the header that a load balancer's own page lacks, as does an earlier release's."""
@@ -35,6 +39,12 @@ class Answer:
     is_proxied: bool
     # None unless it is a JSON object. A gateway's own error page may be one too.
     body: dict[str, Any] | None
+    promoted: str = ""  # The header `Viewq-Promoted`.
+
+    @property
+    def is_whole(self) -> bool:
+        """A node that is left alone at a lost site still gives pages, which lack all its groups."""
+        return not (self.body or {}).get("unavailable_groups")
 
     @property
     def error(self) -> ViewqError | None:
@@ -67,12 +77,14 @@ def read_answer(response: http.client.HTTPResponse, received: Callable[[int], No
         raise http.client.IncompleteRead(bytes(data), response.length)
     retry_after = response.getheader("Retry-After", "")
     stamp = re.fullmatch(r"([!-~]+):([0-9]{1,20})", response.getheader("Viewq-Map", ""))
+    promoted = response.getheader("Viewq-Promoted", "")
     return Answer(
         response.status,
         int(retry_after) if retry_after.isdecimal() else 0,
         MapVersion(stamp[1], int(stamp[2])) if stamp else NO_MAP,
         is_proxied=_is_proxied(response),
         body=body,
+        promoted=promoted if stamp and re.fullmatch(r"[!-~]+", promoted) else "",
     )
 
 

@@ -54,6 +54,7 @@ class Attempt:
         self._nodes = nodes
         self._message = message
         self._cluster_id = nodes.cluster_expected_at(place.address)
+        self._promoted = nodes.promotions.header
         self._connection = nodes.borrow(place) if may_reuse else nodes.connection_to(place)
         self.is_connected = self._connection.sock is not None
         # A signal handler may close the client on a thread that is abandoning this copy.
@@ -89,6 +90,16 @@ class Attempt:
         return self.answer is not None and self._cluster_id not in ("", self.answer.map.cluster_id)
 
     @property
+    def may_be_of_old_side(self) -> bool:
+        """Whether it was answered by an older map than a promotion that it could not yet name."""
+        newest = self._nodes.promotions
+        return (
+            self.answer is not None
+            and self._promoted != newest.header
+            and self.answer.map.is_older_than(newest.seen_in)
+        )
+
+    @property
     def is_distrusted(self) -> bool:
         """Whether it failed for a reason in the client's settings, which no retry will mend."""
         if self.answer is not None:
@@ -110,6 +121,8 @@ class Attempt:
     def trouble(self) -> object:
         if self.is_astray:
             return "the cluster's map names this address, but from here it leads elsewhere"
+        if self.may_be_of_old_side:
+            return "it has not heard of a site's promotion"
         return (self.answer.error or self.answer.status) if self.answer else self.failure
 
     def _run(self, ended: Callable[["Attempt"], None]) -> None:
@@ -133,6 +146,7 @@ class Attempt:
         connected = self._open()
         connected.settimeout(message.wait_s + message.transit_s + _NODE_ANSWERS_WITHIN_S)
         headers = {"Viewq-Cluster": self._cluster_id} if self._cluster_id else {}
+        headers |= {"Viewq-Promoted": self._promoted} if self._promoted else {}
         headers |= {**message.headers, "Content-Length": str(len(message.body))}
         self.progress = Progress()  # The time to connect says nothing of the answer's age.
         try:

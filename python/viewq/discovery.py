@@ -37,7 +37,7 @@ class Discovery:
         get_from: Callable[[Sequence[str], str], Answer],
     ) -> None:
         """`get` fetches a path within `PATIENCE_S`, and `get_from` does so from other nodes."""
-        self.standby_site = StandbySite(standby_nodes, self._ask_standby)
+        self.standby_site = StandbySite(standby_nodes, self._ask_elsewhere, nodes.knows)
         self._get_from = get_from
         self._nodes = nodes
         self._get = get
@@ -92,22 +92,26 @@ class Discovery:
             self._take(self._get(zone_path or "/v1/cluster"), seen, is_of_zone=bool(zone_path))
         self._not_before = time.monotonic() + _LEAST_INTERVAL_S
 
-    def _ask_standby(self, addresses: Sequence[str]) -> None:
+    def _ask_elsewhere(self, addresses: Sequence[str]) -> bool:
+        """Returns whether their map was news."""
         zone_path = None if self._has_many_zones else self._zone_path
         page = self._get_from(addresses, zone_path or "/v1/cluster")
-        is_news = page.map.cluster_id == self._known.cluster_id and page.map > self._known
-        if is_news or self._known == NO_MAP:
+        is_news = self._known == NO_MAP or self._known.is_older_than(page.map)
+        if is_news:
+            self._nodes.note_promotions(page)
             self._take(page, page.map, is_of_zone=bool(zone_path))
+        return is_news
 
     def _take(self, page: Answer, seen: MapVersion, *, is_of_zone: bool) -> None:
         assert page.body is not None
-        if page.map.cluster_id == self._known.cluster_id and page.map < self._known:
+        if page.map.is_older_than(self._known):
             return  # That node lags.
         addresses = _addresses_of(page.body["nodes"])
-        self._nodes.learn(addresses, page.map.cluster_id, _addresses_of(_nearby(page.body)))
+        nearby, hosts = map(_addresses_of, _nodes_of_own_site(page.body))
+        self._nodes.learn(addresses, page.map.cluster_id, nearby, hosts)
         listed = zip(addresses, page.body["nodes"], strict=True)
         self._nodes.names = {address: node["node"] for address, node in listed if "node" in node}
-        self.standby_site.learned = _addresses_of(page.body.get("standby_nodes", []))
+        self.standby_site.learn(_addresses_of(page.body.get("standby_nodes", [])), addresses)
         if is_of_zone:
             self._nodes.favour(addresses)
         # The map may have changed between the page's body and its header.
@@ -122,12 +126,20 @@ def _watch_while_idle(alive: Callable[[], Discovery | None]) -> None:
         time.sleep(pause_s)
 
 
-def _nearby(page: Mapping[str, Any]) -> list[Mapping[str, Any]]:
-    """Returns the nodes of the site that answered, since the others may be out of reach."""
+def _nodes_of_own_site(page: Mapping[str, Any]) -> list[list[Mapping[str, Any]]]:
+    """Returns the nodes of the site that answered, and those elsewhere at which it serves.
+
+    The others may be out of reach.
+    """
     for site in page.get("sites", []):
         if page["node"] in site["nodes"]:
-            return [node for node in page["nodes"] if node["node"] in site["nodes"]]
-    return []
+            groups = [it for it in page.get("groups", []) if it["group"] in site["groups"]]
+            hosts = {node for group in groups for node in group["replicas"]} - set(site["nodes"])
+            return [
+                [node for node in page["nodes"] if node["node"] in names]
+                for names in (site["nodes"], hosts)
+            ]
+    return [[], []]
 
 
 def _addresses_of(nodes: list[Mapping[str, Any]]) -> list[str]:

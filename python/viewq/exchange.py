@@ -65,6 +65,7 @@ class Exchange:
         self._copies: list[Attempt] = []
         self._ping: Attempt | None = None
         self._doubt_poll: Attempt | None = None
+        self._has_sent = False
         self._is_ping_due = False
         self._is_receipt_due = False
         self._due = time.monotonic()
@@ -122,6 +123,8 @@ class Exchange:
                 self._copies and self._fate.depends_on_other_copies(refusal)
             ):
                 break
+        if self._refusal is None:
+            self._note_unserved()
         at_standby = self._standby_site.refusal_since(began) if self._standby_site else None
         timeout = NoAnswerError("no_answer", f"The timeout passed. {self._trouble}")
         raise self._refusal or at_standby or timeout
@@ -186,8 +189,8 @@ class Exchange:
         self._due = now + (self._hedge_s if is_claim else MAX_HEDGE_S)  # It shares a busy link.
 
     def _hedge(self, now: float, *, may_reuse: bool = True) -> None:
-        if self._standby_site:
-            self._standby_site.note_retry()
+        if self._has_sent:
+            self._note_unserved()
         place = self._rota.next()
         if self._copies:
             longest_s = MAX_HEDGE_S if self._copies[-1].is_connected else 2 * PROBE_INTERVAL_S
@@ -204,6 +207,7 @@ class Exchange:
 
     def _send(self, place: Place, now: float, *, may_reuse: bool = True) -> None:
         self._doubt_poll = None
+        self._has_sent = True
         wait_s = max(0, self._wait_ends - now)
         # A claim that may wait is never late, but its receipt is. A proxy may send none.
         self._is_receipt_due = wait_s > 0 and not self._nodes.is_behind_proxy
@@ -230,16 +234,26 @@ class Exchange:
         late = max(now, self._answer_due) + self._hedge_s
         self._due = max(ping_at if self._is_ping_due else late, self._resting_until)
 
-    def _learn_from(self, attempt: Attempt, answer: Answer) -> None:
+    def _note_unserved(self) -> None:
+        if self._standby_site:
+            self._standby_site.note_unserved()
+
+    def _note_served(self, answer: Answer) -> None:
+        """A balancer answers for dead nodes, and a node gives the map even without a majority."""
+        if not answer.is_whole:
+            self._note_unserved()
+        elif self._standby_site and answer.map != NO_MAP and not self._request.is_for_map:
+            self._standby_site.note_whole_answer()
+
+    def _learn_from(self, answer: Answer) -> None:
+        self._nodes.note_promotions(answer)
         self._note_map(answer.map)
-        if self._standby_site and answer.map != NO_MAP:  # A balancer answers for dead nodes.
-            self._standby_site.note_answer(answer.status, is_ping=attempt not in self._copies)
         self._nodes.is_behind_proxy |= answer.is_proxied and answer.map != NO_MAP
 
     def _consider(self, attempt: Attempt) -> Answer | None:
-        answer = None if attempt.is_astray else attempt.answer
+        answer = None if attempt.is_astray or attempt.may_be_of_old_side else attempt.answer
         if answer is not None and not attempt.is_distrusted:
-            self._learn_from(attempt, answer)
+            self._learn_from(answer)
         if attempt is self._ping and answer is not None:
             self._await_answer(time.monotonic())
             self._await_doubt(time.monotonic())
@@ -258,6 +272,7 @@ class Exchange:
             self._failed(attempt, answer)
             return None
         self._rota.note_answer(attempt.place)
+        self._note_served(answer)
         if not self._request.wait_ms:
             self._nodes.observe(time.monotonic() - attempt.begun)
         if self._request.opening_key and answer.generation is not None:

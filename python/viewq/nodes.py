@@ -7,9 +7,11 @@ import random
 import ssl
 import time
 from collections.abc import Iterable, Sequence
+from typing import NamedTuple
 
 from viewq import sockets
 from viewq.addresses import Connection, Host, Place, turned_to
+from viewq.answer import NO_MAP, Answer, MapVersion
 from viewq.process import PerProcess
 
 MIN_HEDGE_S = 0.05
@@ -32,6 +34,13 @@ def check_addresses(addresses: Iterable[str]) -> None:
         host, _, port = address.rpartition(":")
         if not host or "/" in host or not port.isdecimal() or not 0 < int(port) < 1 << 16:
             raise ValueError(f"Write a node as HOST:PORT, with its HTTP port, not {address!r}.")
+
+
+class Promotions(NamedTuple):
+    """Every request repeats the header, so that no node answers it from a site's old side."""
+
+    header: str
+    seen_in: MapVersion
 
 
 class Nodes:
@@ -60,6 +69,7 @@ class Nodes:
         self._mean_s = 0.0
         self._deviation_s = 0.0
         self.is_behind_proxy = False
+        self.promotions = Promotions("", NO_MAP)
         self.calls = 0  # Under way.
         self.names: dict[str, str] = {}  # Of the members, by their addresses.
 
@@ -81,14 +91,33 @@ class Nodes:
         """Whether it is known to be one node's own address, and not a balancer's."""
         return place.address in self._members
 
-    def learn(self, members: Sequence[str], cluster_id: str, nearby: Sequence[str] = ()) -> None:
-        """Keeps a few members, nearby ones if any are named, for when the given nodes are gone."""
-        others = [address for address in nearby or members if address not in self._given]
-        random.shuffle(others)
-        others.sort(key=lambda address: address not in self._known)
+    def knows(self, address: str) -> bool:
+        """Whether calls go there when the other nodes fail."""
+        return address in self._known
+
+    def note_promotions(self, answer: Answer) -> None:
+        """A later map may name none, once the old side's data has been discarded."""
+        known = self.promotions
+        if answer.promoted not in ("", known.header) and not answer.map.is_older_than(
+            known.seen_in
+        ):
+            self.promotions = Promotions(answer.promoted, answer.map)
+
+    def learn(
+        self,
+        members: Sequence[str],
+        cluster_id: str,
+        nearby: Sequence[str] = (),
+        hosts: Sequence[str] = (),
+    ) -> None:
+        """Keeps a few members, nearby ones if any are named, for when the given nodes are gone.
+
+        It also keeps a few `hosts`, at which the nearby nodes' site serves.
+        """
+        known = self._given + self._few_of(nearby or members) + self._few_of(hosts)
         self._members = set(members)
         self._cluster_id = cluster_id
-        self._known = self._given + others[:_MAX_LEARNED_NODES]
+        self._known = known
         for address in set(self._hosts).difference(self._known):
             self._hosts.pop(address, None)
         self._prepare_spares()
@@ -156,6 +185,12 @@ class Nodes:
     def close(self) -> None:
         self._max_idle = 0  # A discovery may still be under way.
         _close_beyond(self._idle.get())
+
+    def _few_of(self, addresses: Sequence[str]) -> list[str]:
+        others = [address for address in addresses if address not in self._given]
+        random.shuffle(others)
+        others.sort(key=lambda address: address not in self._known)
+        return others[:_MAX_LEARNED_NODES]
 
     def _in_order(self) -> list[str]:
         """The order is kept apart from the nodes, so that no change of it can undo `learn`."""

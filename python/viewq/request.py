@@ -28,6 +28,7 @@ class Request:
     replaces: int = 0
     newest_replaceable: float = math.inf
     is_change: bool = False
+    is_for_map: bool = False
     wait_ms: int = 0
     wants_payloads: bool = True
     # Whether an answer's body tells a device that it holds a task, which may cease to be true.

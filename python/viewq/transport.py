@@ -109,7 +109,7 @@ class Transport:
             return exchange.run(time.monotonic() + PATIENCE_S)
 
     def _get(self, path: str) -> Answer:
-        return self._run(Request(path), time.monotonic() + PATIENCE_S)
+        return self._run(Request(path, is_for_map=True), time.monotonic() + PATIENCE_S)
 
     def _run(self, request: Request, deadline: float) -> Answer:
         exchange = self._exchange(request)

@@ -11,6 +11,8 @@ info:
 
     Any request may have the header `Viewq-Cluster: CLUSTER_ID`, which other clusters refuse.
     Every response has `Viewq-Map: CLUSTER_ID:VERSION`. The version rises when nodes or replicas change.
+    After a site's promotion it also has `Viewq-Promoted`. Repeat that of the newest map in all later
+    requests, and a node that has not heard of the promotion answers 503 for that site's zones.
 
     Requests refuse unknown fields, and take `null` for an absent one unless it is a payload or a
     result. Answers may gain fields. Payloads keep their digits, so parse them with care. Outside them,

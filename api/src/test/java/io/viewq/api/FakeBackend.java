@@ -56,6 +56,7 @@ final class FakeBackend implements Backend {
   private final List<Integer> doubted = new CopyOnWriteArrayList<>();
   private final List<IntConsumer> doubtListeners = new CopyOnWriteArrayList<>();
   final HolderWaits holders = new HolderWaits(new SystemClock(), () -> ZoneTable.of(GROUPS));
+  volatile ClusterMap map = MAP;
   volatile boolean ready = true;
   volatile RecoveryOrder lastOrder;
   volatile int mostRequestBytes = Integer.MAX_VALUE;
@@ -113,7 +114,7 @@ final class FakeBackend implements Backend {
 
   @Override
   public ClusterMap clusterMap() {
-    return MAP;
+    return map;
   }
 
   @Override

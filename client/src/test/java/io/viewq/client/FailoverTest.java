@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.viewq.client.FakeNode.Received;
 import io.viewq.client.io.BusyHandshakes;
-import io.viewq.protocol.testing.KnownIssue;
 import io.viewq.protocol.wire.ClaimedTask;
 import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.protocol.wire.EventPage;
@@ -23,7 +22,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntSupplier;
 import java.util.stream.IntStream;
@@ -63,17 +61,13 @@ class FailoverTest extends ScriptedTest {
   }
 
   @Test
-  @KnownIssue("a route dials only its replicas and the seeds")
-  void theMapsOtherNodesAreNotAskedOnceAllThatItHasUsedAreGone() throws Exception {
+  void theMapsOtherNodesAreAskedOnceAllThatItHasUsedAreGone() {
     Session session = open(cluster.client(cluster.node(1)));
     IntStream.rangeClosed(1, 3).mapToObj(cluster::node).forEach(FakeNode::kill);
     cluster.placeOn(4, 5);
     cluster.script = copy -> copy.answer(cancelled());
 
-    assertThat(session.cancel("t").start())
-        .failsWithin(Duration.ofSeconds(10))
-        .withThrowableOfType(TimeoutException.class);
-    assertThat(cluster.node(4).connections() + cluster.node(5).connections()).isZero();
+    assertThat(session.cancel("t").run().getState()).isEqualTo(TaskState.CANCELLED);
   }
 
   @Test

@@ -19,6 +19,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 
 /**
  * Fake nodes with one group on the first three, sequenced by node 1. They answer pings and open
@@ -70,6 +71,10 @@ final class FakeCluster implements AutoCloseable {
       }
     }
     map = changed.build();
+  }
+
+  void edit(UnaryOperator<ClusterMap.Builder> change) {
+    map = change.apply(map.toBuilder()).build();
   }
 
   /** Has the node keep the present map. */

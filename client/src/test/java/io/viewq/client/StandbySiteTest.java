@@ -81,6 +81,18 @@ class StandbySiteTest extends ScriptedTest {
     assertThat(session.worker()).isEqualTo("robot");
   }
 
+  @Test
+  void aConnectionThatIsNeverQuietStillBringsNewsOfTheMap() throws Exception {
+    cluster.script = copy -> copy.answer(cancelled());
+    Session session = open(cluster.client().standby(false));
+    int pongsLeft = cluster.node(1).pongsLeft.get();
+
+    while (cluster.node(1).pongsLeft.get() == pongsLeft) {
+      session.cancel("t").run();
+      Thread.sleep(100);
+    }
+  }
+
   private static boolean isWrite(Received copy) {
     return copy.request().hasWrite();
   }

@@ -2,6 +2,7 @@ package io.viewq.node;
 
 import io.viewq.cluster.config.ClusterConfig;
 import io.viewq.cluster.config.NodeConfig;
+import io.viewq.cluster.topology.Fence;
 import io.viewq.cluster.topology.GroupSplit;
 import io.viewq.cluster.topology.Member;
 import io.viewq.cluster.topology.Standbys;
@@ -101,6 +102,10 @@ final class ClientMap {
     source.nodes().forEach(member -> map.addNodes(addressOf(member)));
     map.addAllGroups(placements(source, 0, cluster.groups()));
     for (var site : source.sites()) {
+      site.fences().stream()
+          .mapToLong(Fence::version)
+          .max()
+          .ifPresent(version -> map.putPromotions(site.firstGroup(), version));
       map.addSites(
           Site.newBuilder()
               .setName(site.name())

@@ -40,6 +40,25 @@ public final class Placements {
         .collect(Collectors.toList());
   }
 
+  /**
+   * Returns the first group of that group's site, which stands for the site, or 0 if it has none.
+   */
+  public static int siteKeyOf(ClusterMap map, int group) {
+    String ofSplit =
+        map.getSplitGroupsList().stream()
+            .filter(child -> child.getGroup() == group)
+            .map(SplitGroup::getSite)
+            .findFirst()
+            .orElse("");
+    for (Site site : map.getSitesList()) {
+      int index = group - site.getFirstGroup();
+      if (site.getName().equals(ofSplit) || (index >= 0 && index < site.getGroupsCount())) {
+        return site.getFirstGroup();
+      }
+    }
+    return 0;
+  }
+
   /** Takes the number of a group that has zones. */
   public static GroupPlacement of(ClusterMap map, int group) {
     for (Site site : map.getSitesList()) {

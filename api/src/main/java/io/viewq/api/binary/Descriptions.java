@@ -9,6 +9,7 @@ import io.viewq.protocol.wire.DescribeCluster;
 import io.viewq.protocol.wire.Excerpt;
 import io.viewq.protocol.wire.GroupPlacement;
 import io.viewq.protocol.wire.Reply;
+import java.util.List;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -58,7 +59,7 @@ public final class Descriptions {
 
   private ClusterMap partOf(ClusterMap map, DescribeCluster question) {
     if (question.getKnownVersion() != 0 && question.getKnownVersion() == map.getVersion()) {
-      return heading(map).build();
+      return heading(map).clearPromotions().build();
     }
     if (question.getOnlyZone().isEmpty()) {
       return map;
@@ -72,7 +73,12 @@ public final class Descriptions {
             .setGroup(Zones.groupOf(zone, map.getGroupsCount()))
             .setGroupCount(map.getGroupsCount());
     if (map.getSitesCount() > 0 || map.getSplitGroupsCount() > 0) {
-      excerpt.setZone(zone).setZoneGroup(group);
+      excerpt.setZone(zone).setZoneGroup(group).setSiteKey(Placements.siteKeyOf(map, group));
+      List<Integer> shared = map.getGroups(excerpt.getGroup()).getReplicasList();
+      map.getNodesList().stream()
+          .filter(node -> shared.contains(node.getNumber()))
+          .filter(node -> !placement.getReplicasList().contains(node.getNumber()))
+          .forEach(excerpt::addOtherNodes);
     }
     return heading(map)
         .setExcerpt(excerpt)

@@ -18,6 +18,7 @@ import io.viewq.loop.SystemClock;
 import io.viewq.protocol.ZonePrefix;
 import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.state.validation.InvalidRequestException;
+import io.viewq.state.validation.ValidRequest;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
@@ -53,6 +54,7 @@ public final class HttpApi {
   private final AdminRoutes admin;
   private final DirectoryPages directory;
   private final DoubtPolls doubts;
+  private final PromotedHeader promoted;
   private final PagesUnderWay reads = new PagesUnderWay();
 
   /** Nearly all clients name a node alike, and matching is slow. */
@@ -72,6 +74,7 @@ public final class HttpApi {
     BackupPages backups = new BackupPages(backend, backupPatience, new SystemClock());
     this.admin = new AdminRoutes(backend, pages, backups, directory, reads);
     this.doubts = DoubtPolls.start(backend);
+    this.promoted = new PromotedHeader(backend);
   }
 
   HttpRoute route(Received received, Gate gate, BulkyRequests bulky)
@@ -137,9 +140,14 @@ public final class HttpApi {
     }
   }
 
-  /** Adds the header that tells a client whose answer this is, and when to read the map anew. */
+  /** Adds the headers that tell a client whose answer this is, and when to read the map anew. */
   Response stamped(Response response, long mapVersion) {
-    return response.with("Viewq-Map", clusterId + ":" + mapVersion);
+    return promoted.addTo(response.with("Viewq-Map", clusterId + ":" + mapVersion), mapVersion);
+  }
+
+  /** See {@link PromotedHeader#check}. */
+  void checkPromotions(HttpRequest head, ValidRequest request) throws InvalidRequestException {
+    promoted.check(head, request);
   }
 
   /** A proxy might go by another {@code Host} than the guard does (RFC 9112, 3.2). */

@@ -303,8 +303,8 @@ public final class HttpConnection extends ClientConnection {
     awaitingCheck = null;
     try {
       switch (api.route(received, gate(), loop().bulky())) {
-        case HttpRoute.Call(Request request) -> permitAndSubmit(ValidRequest.of(request));
-        case HttpRoute.Write(byte[] frame) -> permitAndSubmit(ValidRequest.of(frame));
+        case HttpRoute.Call(Request request) -> permitAndSubmit(received, ValidRequest.of(request));
+        case HttpRoute.Write(byte[] frame) -> permitAndSubmit(received, ValidRequest.of(frame));
         case HttpRoute.Done(Response response) -> respond(response);
         case HttpRoute.Pending(CompletableFuture<Response> future) -> respondOnceDone(future);
         case HttpRoute.LongPoll poll -> {
@@ -321,8 +321,11 @@ public final class HttpConnection extends ClientConnection {
     var _ = future.thenAccept(response -> later(() -> respond(response)));
   }
 
-  private void permitAndSubmit(ValidRequest request) throws InvalidRequestException {
-    submit(gate().permit(request.waitingAtMost(LONGEST_WAIT_MILLIS)));
+  private void permitAndSubmit(Received received, ValidRequest request)
+      throws InvalidRequestException {
+    ValidRequest permitted = gate().permit(request.waitingAtMost(LONGEST_WAIT_MILLIS));
+    api.checkPromotions(received.head(), permitted);
+    submit(permitted);
   }
 
   private void submit(ValidRequest valid) {

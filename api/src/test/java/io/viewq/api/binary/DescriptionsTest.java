@@ -60,6 +60,26 @@ class DescriptionsTest {
   }
 
   @Test
+  void anExcerptForASitesZoneHasItsPromotionAndNodesThatOutliveTheSite() {
+    Site.Builder site =
+        Site.newBuilder()
+            .setName("dock")
+            .setFirstGroup(641)
+            .addGroups(GroupPlacement.newBuilder().addReplicas(1_001));
+    ClusterMap map = MAP.toBuilder().addSites(site).putPromotions(641, 2).build();
+    ClusterMap excerpt =
+        new Descriptions(map::getVersion, () -> map)
+            .answer(DescribeCluster.newBuilder().setOnlyZone("dock").build())
+            .getCluster();
+
+    assertThat(excerpt.getPromotionsMap()).containsEntry(excerpt.getExcerpt().getSiteKey(), 2L);
+    assertThat(excerpt.getExcerpt().getOtherNodesList())
+        .extracting(NodeAddress::getNumber)
+        .containsExactlyInAnyOrderElementsOf(
+            MAP.getGroups(Zones.groupOf("dock", 640)).getReplicasList());
+  }
+
+  @Test
   void onlyAClientWithAnotherVersionGetsTheMap() {
     assertThat(answer(DescribeCluster.newBuilder().setKnownVersion(2))).isEqualTo(MAP);
     assertThat(answer(DescribeCluster.newBuilder().setKnownVersion(3).setOnlyZone("dock")))

@@ -9,10 +9,12 @@ import io.viewq.protocol.wire.EventPage;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -103,6 +105,10 @@ final class Courier implements Link.Listener {
     if (exchange == null || latest == null || exchange.state == State.EXPIRED) {
       return;
     }
+    if (router.mayServeOldSide(from, exchange.request())) {
+      onReplyFromOldSide(exchange, latest, from, reply.getId());
+      return;
+    }
     if (exchange.canvass != null) {
       exchange.canvass.onReply(from, reply);
       reviewCanvass(exchange, exchange.canvass);
@@ -132,7 +138,7 @@ final class Courier implements Link.Listener {
       exchange.restUntil = EventLoop.now() + OTHER_COPIES_MILLIS;
       alarm.ringNow();
     } else if (!Replies.asksForRetry(reply.getFailure().getCode())) {
-      latest.route.onServedBy(from);
+      onServed(latest.route, from, reply);
       boolean isDecided = !Fate.refusesOneCopy(exchange.request(), reply);
       if (isDecided) {
         exchange.onDecided();
@@ -149,6 +155,25 @@ final class Courier implements Link.Listener {
       reviewRefused(exchange);
     } else if (ofLatest && exchange.state == State.SENT) {
       sender.onRefusal(exchange, latest, reply.getFailure());
+    }
+  }
+
+  /** The copy was sent before this client heard of the promotion, or by a {@link Canvass}. */
+  private void onReplyFromOldSide(Exchange exchange, Copy latest, Link from, long id) {
+    if (exchange.canvass != null) {
+      exchange.canvass.onReply(from, Reply.newBuilder().setId(id).build());
+    } else if (latest.id == id && exchange.state == State.SENT) {
+      sender.send(exchange);
+    }
+  }
+
+  /** A node that is left alone at a lost site still gives pages, which lack all its groups. */
+  private static void onServed(Route route, Link from, Reply reply) {
+    route.onServedBy(from);
+    if (Canvass.isCalledFor(reply) || reply.getEvents().getUnavailableGroupsCount() > 0) {
+      route.standbySite.onUnserved();
+    } else {
+      route.standbySite.onWholeAnswer();
     }
   }
 
@@ -432,7 +457,12 @@ final class Courier implements Link.Listener {
     List<Exchange> refused = new ArrayList<>();
     List<Exchange> unnumbered = new ArrayList<>();
     List<Exchange> canvassing = new ArrayList<>();
+    Set<Route> unserved = new HashSet<>();
     for (Exchange exchange : pending.values()) {
+      if (exchange.state != State.HELD && !exchange.waitsInPeace(loop.polledAt())) {
+        Copy copy = exchange.copy;
+        unserved.add(copy != null ? copy.route : router.routeTo(exchange.request().getZone()));
+      }
       if (exchange.isNeedless()) {
         needless.add(exchange);
       } else if (exchange.state == State.CANVASSING) {
@@ -455,6 +485,7 @@ final class Courier implements Link.Listener {
     unnumbered.forEach(this::reviewExpired);
     canvassing.forEach(each -> reviewCanvass(each, Objects.requireNonNull(each.canvass)));
     expired.forEach(this::expire);
+    unserved.forEach(route -> route.standbySite.onUnserved());
   }
 
   private String explainDelay(Exchange exchange) {

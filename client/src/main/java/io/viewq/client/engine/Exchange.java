@@ -346,6 +346,15 @@ public final class Exchange {
     return state == State.SENT && copy != null && copy.link.equals(link) && !waits();
   }
 
+  /** Whether it lacks an answer only because it has asked a node, which talks, to wait. */
+  boolean waitsInPeace(long now) {
+    return state == State.SENT
+        && copy != null
+        && now < copy.sentAt + copy.waitMillis()
+        && !copy.isLost()
+        && !copy.link.isSilent();
+  }
+
   /** From now on, asks for the operation to be ruled out if it has not happened. */
   void turnIntoResolve() {
     request = resolving(request);

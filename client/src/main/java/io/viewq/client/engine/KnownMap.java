@@ -1,6 +1,7 @@
 package io.viewq.client.engine;
 
 import io.viewq.protocol.Placements;
+import io.viewq.protocol.PromotedSites;
 import io.viewq.protocol.ZoneTable;
 import io.viewq.protocol.Zones;
 import io.viewq.protocol.wire.ClusterMap;
@@ -11,6 +12,7 @@ import io.viewq.protocol.wire.Request;
 import io.viewq.protocol.wire.Site;
 import java.util.List;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,6 +25,7 @@ final class KnownMap {
 
   private ClusterMap map = ClusterMap.getDefaultInstance();
   private ZoneTable zones = ZoneTable.of(0);
+  private PromotedSites promoted = PromotedSites.NONE;
   private String firstZone = "";
   private boolean needsWhole;
 
@@ -49,6 +52,25 @@ final class KnownMap {
 
   void forget() {
     map = ClusterMap.getDefaultInstance();
+    promoted = PromotedSites.NONE;
+  }
+
+  /**
+   * Whether a node with that version of the map has missed the promotion of a site that the request
+   * concerns. Until the map tells which sites those are, it may be any.
+   */
+  boolean hasMissedPromotion(long nodeVersion, Request request) {
+    if (!promoted.isAnyAfter(nodeVersion) || request.hasDescribeCluster()) {
+      return false;
+    }
+    if (!map.hasExcerpt()) {
+      return promoted.isAfter(nodeVersion, request, map, zones);
+    }
+    if (request.getZone().isEmpty() || groupOf(request.getZone()) == UNKNOWN) {
+      needsWhole = true;
+      return true;
+    }
+    return promoted.isAfter(nodeVersion, map.getExcerpt().getSiteKey());
   }
 
   /** Takes a node's answer and returns true, unless that lacks something or the node is behind. */
@@ -58,6 +80,7 @@ final class KnownMap {
       return false;
     }
     map = received;
+    promoted = promoted.and(received);
     zones = ZoneTable.of(received);
     return true;
   }
@@ -95,6 +118,25 @@ final class KnownMap {
       }
     }
     return map.getNodesList().stream().map(NodeAddress::getNumber).collect(Collectors.toList());
+  }
+
+  /** Returns the nodes of other sites at which that site serves, after a switch or a promotion. */
+  List<Integer> hostNodes() {
+    return map.getSitesList().stream()
+        .filter(site -> site.getNodesList().contains(map.getNode()))
+        .flatMap(
+            site ->
+                site.getGroupsList().stream()
+                    .flatMap(group -> group.getReplicasList().stream())
+                    .filter(node -> !site.getNodesList().contains(node)))
+        .distinct()
+        .collect(Collectors.toList());
+  }
+
+  /** Returns every node that the map names for whoever has lost the nodes that it knew. */
+  Stream<Address> addresses() {
+    return Stream.concat(map.getNodesList().stream(), map.getExcerpt().getOtherNodesList().stream())
+        .map(node -> new Address(node.getHost(), node.getPort()));
   }
 
   /** Returns the nodes that keep the standby of the site that the map came from. */

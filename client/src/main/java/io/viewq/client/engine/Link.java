@@ -89,6 +89,7 @@ final class Link implements Connection.Listener {
   private Transfers transfers = new Transfers();
   // 0 until the node on the present connection has said it.
   private int nodeNumber;
+  private long mapVersion;
   private long openedAt;
   private long greetingMillis;
   // The latest exchange when the present connection was opened, and when the last rejected one was.
@@ -171,6 +172,11 @@ final class Link implements Connection.Listener {
   /** Whether the present attempt to connect, or else the last, has had no answer of any kind. */
   boolean isOutOfReach() {
     return connection == null ? hasFailedUnanswered : !connection.isConnected();
+  }
+
+  /** Returns the version of the map that the node last said it has, or 0. */
+  long mapVersion() {
+    return mapVersion;
   }
 
   long openedAt() {
@@ -402,6 +408,12 @@ final class Link implements Connection.Listener {
     }
   }
 
+  void pingUnlessWithin(long millis) {
+    if (!pinging && loop.polledAt() - pingedAt >= millis) {
+      ping();
+    }
+  }
+
   /** Has this node send word if the other seems silent, which a ping shows only much later. */
   void askForWordOf(Link other) {
     int node = other.nodeNumber;
@@ -418,9 +430,7 @@ final class Link implements Connection.Listener {
   long watch(long quietMillis) {
     wantedAt = loop.polledAt();
     pingIfQuiet(quietMillis);
-    if (!pinging && loop.polledAt() - pingedAt >= Math.max(quietMillis, PROOF_MILLIS)) {
-      ping();
-    }
+    pingUnlessWithin(Math.max(quietMillis, PROOF_MILLIS));
     return owedSince == EventLoop.NEVER ? heardAt + quietMillis : silentAt();
   }
 
@@ -440,7 +450,8 @@ final class Link implements Connection.Listener {
     } else if (loop.polledAt() - wantedAt >= UNWANTED_AFTER_MILLIS) {
       close();
     } else {
-      pingIfQuiet(KEEP_ALIVE_MILLIS);
+      // On a busy connection too, since nothing else brings news of the map.
+      pingUnlessWithin(KEEP_ALIVE_MILLIS);
     }
   }
 
@@ -487,6 +498,7 @@ final class Link implements Connection.Listener {
       transfers = new Transfers();
       watched.clear();
       nodeNumber = 0;
+      mapVersion = isGiven ? 0 : mapVersion; // A given address may lead to another node next time.
       greeted = false;
       leaving = false;
       pinging = false;
@@ -547,7 +559,10 @@ final class Link implements Connection.Listener {
       onWordOf(reply.getDoubted());
       return;
     }
-    nodeNumber = reply.hasCluster() ? reply.getCluster().getNode() : nodeNumber;
+    if (reply.hasCluster()) {
+      nodeNumber = reply.getCluster().getNode();
+      mapVersion = reply.getCluster().getVersion();
+    }
     if (!greeted) {
       greeted = true;
       greetingMillis = loop.polledAt() - openedAt;

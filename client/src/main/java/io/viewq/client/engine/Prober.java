@@ -45,7 +45,6 @@ final class Prober {
     routes.removeIf(route -> !hasCalls.getAsBoolean() || route.isHeard());
     for (Route route : routes) {
       route.probe(SILENT_PATIENCE * hedgeDelay.millis());
-      route.standbySite.onFailure();
     }
     if (!routes.isEmpty()) {
       scheduleRound();

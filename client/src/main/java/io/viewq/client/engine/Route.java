@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -41,11 +42,13 @@ final class Route {
   private long looksBeyondUntil = Long.MIN_VALUE;
   private long crowdedUntil = Long.MIN_VALUE;
 
-  final StandbySite standbySite = new StandbySite();
+  final StandbySite standbySite;
   long usedAt;
   int mapVersion;
 
-  Route(List<Link> seeds, boolean keepsStandby) {
+  /** {@code nextOther} gives, in turn, the nodes that a route does not know, or null. */
+  Route(List<Link> seeds, boolean keepsStandby, Function<Route, @Nullable Link> nextOther) {
+    this.standbySite = new StandbySite(() -> nextOther.apply(this));
     this.seeds = seeds;
     this.pace = new DialPace(seeds);
     this.keepsStandby = keepsStandby;
@@ -57,6 +60,11 @@ final class Route {
 
   boolean hasReplica(Link link) {
     return replicas.contains(link);
+  }
+
+  /** Whether it dials that node anyway when the others fail. */
+  boolean knows(Link link) {
+    return hasReplica(link) || seeds.contains(link) || standbySite.hasNode(link);
   }
 
   int sequencerNumber() {
@@ -337,7 +345,6 @@ final class Route {
     avoidedUntil.remove(link);
     lastServer = link;
     pace.onServed(replicas);
-    standbySite.onServed();
   }
 
   /** Opens, or keeps open, the links to the sequencer and to a standby. */

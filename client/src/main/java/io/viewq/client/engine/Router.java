@@ -1,5 +1,6 @@
 package io.viewq.client.engine;
 
+import static java.util.Comparator.comparing;
 import static java.util.Comparator.comparingLong;
 
 import io.viewq.client.io.EventLoop;
@@ -45,6 +46,7 @@ final class Router {
   private final int lot = ThreadLocalRandom.current().nextInt(1 << 16);
   private final KnownMap map = new KnownMap();
   private int mapVersion;
+  private int othersTurn = lot;
 
   Router(EventLoop loop, Settings settings, HedgeDelay hedgeDelay, Link.Listener listener) {
     this.loop = loop;
@@ -61,7 +63,7 @@ final class Router {
     Collections.shuffle(seeds, ThreadLocalRandom.current());
     this.givenSeeds = seeds.size();
     this.standbyTimer = new StandbyTimer(loop, this::replaceStandbys);
-    this.bootstrap = new Route(seeds, /* keepsStandby= */ false);
+    this.bootstrap = new Route(seeds, /* keepsStandby= */ false, this::nextUnknownTo);
     bootstrap.standbySite.setNodes(givenStandbyNodes);
   }
 
@@ -82,7 +84,7 @@ final class Router {
     Route route = routes.get(group);
     if (route == null) {
       map.use(zone);
-      route = new Route(seeds, keepsStandby);
+      route = new Route(seeds, keepsStandby, this::nextUnknownTo);
       routes.put(group, route);
     }
     if (route.mapVersion != mapVersion) {
@@ -94,6 +96,27 @@ final class Router {
 
   Request mapQuestion() {
     return map.question();
+  }
+
+  /** Whether the node may answer the request from the old side of a promotion. */
+  boolean mayServeOldSide(Link link, Request request) {
+    return map.hasMissedPromotion(link.mapVersion(), request);
+  }
+
+  /**
+   * Takes in turn all the nodes that this client has heard of, and that the route would not dial.
+   */
+  private @Nullable Link nextUnknownTo(Route route) {
+    List<Address> others =
+        Stream.concat(map.addresses(), links.keySet().stream())
+            .distinct()
+            .filter(address -> !links.containsKey(address) || !route.knows(links.get(address)))
+            .sorted(comparing(Address::toString))
+            .collect(Collectors.toList());
+    return others.isEmpty()
+        ? null
+        : links.computeIfAbsent(
+            others.get(Math.floorMod(othersTurn++, others.size())), this::newLearnedLink);
   }
 
   void onMap(Link from, ClusterMap received) {
@@ -137,7 +160,11 @@ final class Router {
   /** In time a cluster may replace every node that this client was given, so a few more follow. */
   private void renewSeeds() {
     seeds.subList(givenSeeds, seeds.size()).clear();
-    List<Integer> nodes = map.nearbyNodes();
+    addSeeds(map.nearbyNodes());
+    addSeeds(map.hostNodes());
+  }
+
+  private void addSeeds(List<Integer> nodes) {
     for (int i = 0; i < Math.min(SPARE_SEEDS, nodes.size()); i++) {
       Link link = linkTo(nodes.get((lot + i) % nodes.size()));
       if (link != null && !seeds.contains(link)) {

@@ -130,9 +130,6 @@ final class Sender {
     if (othersMayServe) {
       copy.route.turnFrom(copy.link);
     }
-    if (code == ErrorCode.NO_QUORUM || code == ErrorCode.OUTCOME_UNKNOWN) {
-      copy.route.standbySite.onFailure();
-    }
     long askedMillis = Integer.toUnsignedLong(failure.getRetryAfterMs());
     if (code == ErrorCode.DISK_FULL && exchange.refusals % LOW_DISKS_PER_ROUND == 0) {
       rest(exchange, Backoff.millis(exchange.refusals, LOW_DISKS_PER_ROUND * askedMillis));
@@ -159,6 +156,10 @@ final class Sender {
       rest(exchange, Math.max(route.millisUntilDial(), Backoff.millis(1, BLOCKED_PAUSE_MILLIS)));
       return false;
     }
+    if (router.mayServeOldSide(link, exchange.request())) {
+      passOver(exchange, route, link);
+      return false;
+    }
     exchange.abandonLatestCopy();
     Copy copy = Copy.send(exchange.nextCopy(), route, link);
     exchange.setCopy(copy);
@@ -166,6 +167,22 @@ final class Sender {
     exchange.state = State.SENT;
     alarm.ringBy(copy.sentAt + hedgeDelay.millisUntilWatch());
     return true;
+  }
+
+  /** Asks the node for its map, and sends it nothing else until that has the promotion. */
+  private void passOver(Exchange exchange, Route route, Link link) {
+    link.want();
+    if (link.isEstablished()) {
+      link.pingUnlessWithin(CROWDED_PAUSE_MILLIS);
+      exchange.lastRefusal = "a node has not heard of the site's promotion";
+      exchange.isTurnedAway = true;
+      route.turnFrom(link);
+    } else {
+      link.hurry();
+      link.leaveSilentAddress();
+    }
+    long waitedMillis = loop.polledAt() - exchange.startedAt();
+    rest(exchange, blockedPauseMillis(waitedMillis));
   }
 
   private @Nullable Link choose(Route route, Exchange exchange) {
@@ -263,7 +280,10 @@ final class Sender {
 
   /** Thousands of clients that all look often would take the cores that their handshakes need. */
   private long blockedPauseMillis(Copy late) {
-    long lateMillis = loop.polledAt() - late.sentAt - late.waitMillis();
+    return blockedPauseMillis(loop.polledAt() - late.sentAt - late.waitMillis());
+  }
+
+  private static long blockedPauseMillis(long lateMillis) {
     return Math.max(
         BLOCKED_PAUSE_MILLIS,
         Math.min(LONGEST_BLOCKED_PAUSE_MILLIS, lateMillis / BLOCKED_PAUSE_DIVISOR));

@@ -7,6 +7,9 @@ import io.viewq.protocol.wire.ClusterMap;
 import io.viewq.protocol.wire.DescribeCluster;
 import io.viewq.protocol.wire.Excerpt;
 import io.viewq.protocol.wire.GroupPlacement;
+import io.viewq.protocol.wire.ListQueues;
+import io.viewq.protocol.wire.ReadEvents;
+import io.viewq.protocol.wire.Request;
 import io.viewq.protocol.wire.Site;
 import java.util.Collections;
 import org.junit.jupiter.api.BeforeEach;
@@ -76,6 +79,52 @@ class KnownMapTest {
     assertThat(map.placementOf(map.groupOf("b-dock"))).isEqualTo(PLACEMENT);
     assertThat(map.groupOf("yard")).isZero();
     assertThat(map.nearbyNodes()).containsExactly(7);
+  }
+
+  @Test
+  void onlyANodeThatHasMissedTheirSitesPromotionIsKeptFromRequests() {
+    map.use("yard");
+    ClusterMap.Builder whole =
+        ClusterMap.newBuilder()
+            .setVersion(9)
+            .addGroups(PLACEMENT)
+            .addSites(Site.newBuilder().setName("a").setFirstGroup(2).addGroups(PLACEMENT))
+            .addSites(Site.newBuilder().setName("b").setFirstGroup(3).addGroups(PLACEMENT));
+    map.take(whole.putPromotions(2, 7).build());
+    map.take(whole.clearPromotions().setVersion(10).build());
+
+    assertThat(map.hasMissedPromotion(6, readOf("a-dock"))).isTrue();
+    assertThat(map.hasMissedPromotion(6, feedOf(""))).isTrue();
+    assertThat(map.hasMissedPromotion(7, readOf("a-dock"))).isFalse();
+    assertThat(map.hasMissedPromotion(6, readOf("b-dock"))).isFalse();
+    assertThat(map.hasMissedPromotion(6, feedOf("b-"))).isFalse();
+
+    map.forget();
+    assertThat(map.hasMissedPromotion(1, readOf("a-dock"))).as("after a restore").isFalse();
+  }
+
+  @Test
+  void anExcerptSaysWhetherThePromotedSiteIsItsOwn() {
+    ClusterMap.Builder received = excerpt(9).toBuilder().putPromotions(3, 8);
+    received.setExcerpt(received.getExcerpt().toBuilder().setSiteKey(2));
+    map.take(received.build());
+    assertThat(map.hasMissedPromotion(6, readOf("dock"))).isFalse();
+
+    map.take(received.putPromotions(2, 7).build());
+    assertThat(map.hasMissedPromotion(6, readOf("dock"))).isTrue();
+  }
+
+  private static Request readOf(String zone) {
+    return Request.newBuilder()
+        .setZone(zone)
+        .setListQueues(ListQueues.getDefaultInstance())
+        .build();
+  }
+
+  private static Request feedOf(String prefix) {
+    return Request.newBuilder()
+        .setReadEvents(ReadEvents.newBuilder().setZonePrefix(prefix))
+        .build();
   }
 
   private static ClusterMap excerpt(long version) {
