@@ -150,6 +150,7 @@ final class CustodyScenariosTest {
 
     machines.cutOff(host);
     host.forEach(Node::wipe);
+    var _ = story.story.owners.suspend(); // What the host has done since is lost with its disks.
     Topology back =
         order(new MapChange.Promote(SITE, SITE, 0, List.of(), Map.of(), groups, Map.of()));
     story.recover(Fences.of(back, SITE).getLast());

@@ -28,7 +28,7 @@ import io.viewq.simulator.core.Trace;
 import io.viewq.simulator.core.World;
 import io.viewq.simulator.directory.DirectoryStory.OldCopies;
 import io.viewq.simulator.directory.TwoErasChecker.Enqueued;
-import io.viewq.simulator.observe.Observation.Started;
+import io.viewq.simulator.observe.Observation.StateDropped;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -183,21 +183,18 @@ final class PromotionScenariosTest {
         () ->
             machines.running().stream()
                 .allMatch(it -> it.map().hasGroup(child) && it.map().showsFounded(child)));
-    List<Long> firstIndexes = new ArrayList<>();
+    List<Integer> dropped = new ArrayList<>();
     world.watch(
         seen -> {
-          if (seen instanceof Started started && started.replica().group() == child) {
-            firstIndexes.add(started.saved().index());
+          if (seen instanceof StateDropped drop) {
+            dropped.add(drop.replica().group());
           }
         });
 
     Fence fence = story.promote(HOST).orElseThrow();
     story.recover(fence);
 
-    assertThat(firstIndexes)
-        .as("an empty replica would cost a second copy of the rows")
-        .isNotEmpty()
-        .doesNotContain(0L);
+    assertThat(dropped).as("an empty replica would cost a second copy of the rows").isEmpty();
     story.requireKept(copied);
     story.requireKeptAsTold(fence);
     assertThat(story.latest(fence).group(child).orElseThrow().keptTo())
