@@ -34,3 +34,8 @@ The first design skipped the child whenever the parent was current. Reading the 
 | **The restore, for every child that has served** | Chosen. A new cluster's restore already finished splits in this way |
 
 The child starts with all its ancestor's rows, and purges the others' as it runs. That is the room that a fork took too.
+
+## Not yet on the rule
+
+`recover` still postpones a lost child whenever its parent is about to serve with data, without asking whether that state has made the split. That errs towards waiting.
+But by reading, it does not wait for a parent that lacks a majority. `--start-empty` then gives the child up, though one of the parent's disks may be from before the split. The nodes' reports lack the count that would tell.
