@@ -10,6 +10,7 @@ import io.viewq.admin.ExitCode;
 import io.viewq.cli.CommandTest.Outcome;
 import io.viewq.cluster.config.NodeFile;
 import io.viewq.group.NodeId;
+import io.viewq.protocol.testing.KnownIssue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -94,6 +95,30 @@ class OldFilesTest extends InProcessClusterScenario {
     cluster.start(1);
 
     assertNothingBeginsAt(1);
+  }
+
+  @Test
+  void aFirstNodeWhoseFilesAreReplacedOnTheFirstDayWithoutARebootFoundsNothing() throws Exception {
+    Path first = moveOffTheOnlyNodeAndStop();
+    Directories.delete(cluster.home(1));
+    cluster.install(1, first);
+
+    cluster.start(1);
+
+    await(() -> cluster.get(1, "/v1/node/directory").toString().contains("not new"));
+    assertNothingBeginsAt(1);
+  }
+
+  @Test
+  @KnownIssue("the machine, its files and its network are those of its first start")
+  void aFirstNodeThatIsRebootedAndInstalledAnewOnTheFirstDayFoundsASecondCluster()
+      throws Exception {
+    cluster.install(1, moveOffTheOnlyNodeAndStop());
+
+    cluster.start(1);
+
+    cluster.awaitReady();
+    assertThat(cluster.mapAt(1).find(new NodeId(2))).isEmpty();
   }
 
   @Test

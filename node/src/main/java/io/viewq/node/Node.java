@@ -347,6 +347,11 @@ public final class Node implements AutoCloseable {
     FoundingRecord founded =
         new FoundingRecord(state, cluster.name(), mayHaveServed, directory::execute);
     directory.every(FoundingRecord.RETRY_MILLIS, founded::save);
+    if (storage.directory().admissions().isSubstitute() && !cluster.isRestored()) {
+      // The record is gone, if the node's files were installed anew, but no group admits a disk
+      // before the cluster has been founded.
+      var _ = founded.add(cluster.directory());
+    }
     if (founded.hasServed() && isBlank) {
       LOG.warn(
           "{} has served before, but starts with no data in {}. If the path is wrong or its disk"

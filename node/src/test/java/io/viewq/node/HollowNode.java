@@ -6,6 +6,7 @@ import io.viewq.group.detector.Health;
 import io.viewq.group.detector.Heartbeat;
 import io.viewq.group.detector.Milestone;
 import io.viewq.group.detector.Pace;
+import io.viewq.group.detector.PeerMilestones;
 import io.viewq.loop.IoLoop;
 import io.viewq.loop.SystemClock;
 import io.viewq.node.peer.Mesh;
@@ -16,6 +17,7 @@ import io.viewq.node.peer.PeerPort;
 import io.viewq.node.peer.Purpose;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 
 /**
@@ -36,6 +38,7 @@ final class HollowNode implements FailureDetector.Output, AutoCloseable {
             identity.self(),
             new Milestone(identity.process(), 1, 0),
             () -> 0,
+            new PeerMilestones(Map.of()),
             peers,
             new SystemClock(),
             this);
@@ -100,6 +103,11 @@ final class HollowNode implements FailureDetector.Output, AutoCloseable {
 
   @Override
   public void foundOld(String why) {
+    throw new AssertionError(why);
+  }
+
+  @Override
+  public void foundImage(NodeId witness, String why) {
     throw new AssertionError(why);
   }
 

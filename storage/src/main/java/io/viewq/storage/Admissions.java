@@ -25,7 +25,10 @@ public final class Admissions {
   private volatile long completeGroups;
 
   Admissions(DeferredWitness witness, SharedLog log, LogSetup setup, DiskHistory history) {
-    hasServed = !history.entries().isEmpty();
+    // A witness outlasts the node's directory if only its files were installed anew.
+    hasServed =
+        !history.entries().isEmpty()
+            || witness.testimony().filter(seen -> seen.groups() != 0).isPresent();
     this.witness = witness;
     this.log = log;
     this.setup = setup;

@@ -16,6 +16,9 @@ import java.util.Set;
  * @param mark the one in the data directory
  */
 record Evidence(Optional<Testimony> testimony, Optional<Note> mark, DiskHistory history) {
+  /** A crash leaves the history's copy of a mark about a second behind, or more on a slow disk. */
+  private static final long COPY_LAG_MILLIS = 5_000;
+
   /**
    * What is in the data directory.
    *
@@ -52,7 +55,7 @@ record Evidence(Optional<Testimony> testimony, Optional<Note> mark, DiskHistory 
       long groups = Testimony.digestOf(found.groups());
       if (history
           .since(found.disk())
-          .anyMatch(it -> it.groups() == groups && isIdleSince(it.note().wallMillis(), found))) {
+          .anyMatch(it -> it.groups() == groups && isIdleSince(it.note(), copy.get(), found))) {
         throw replaced();
       }
     }
@@ -96,6 +99,20 @@ record Evidence(Optional<Testimony> testimony, Optional<Note> mark, DiskHistory 
 
   private Optional<Note> ownMark(Found found) {
     return mark.filter(note -> note.disk() == found.disk());
+  }
+
+  /**
+   * Whether the disk has not run, with other records, since the node used that later one. If the
+   * later note has the earlier time, the clock was set back between them. The disk's own mark is
+   * then held against the copy of it, which has the same clock.
+   */
+  private boolean isIdleSince(Note later, Note copy, Found found) {
+    boolean isAsCopied =
+        ownMark(found)
+            .filter(own -> Math.abs(own.wallMillis() - copy.wallMillis()) <= COPY_LAG_MILLIS)
+            .isPresent();
+    return isIdleSince(later.wallMillis(), found)
+        || (later.wallMillis() < copy.wallMillis() && isAsCopied);
   }
 
   private boolean isIdleSince(long wallMillis, Found found) {

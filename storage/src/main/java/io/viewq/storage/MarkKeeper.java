@@ -1,14 +1,19 @@
 package io.viewq.storage;
 
+import io.viewq.group.NodeId;
+import io.viewq.group.detector.Milestone;
+import io.viewq.group.detector.PeerMilestones;
 import io.viewq.storage.disk.RealDisk;
 import io.viewq.storage.identity.DiskHistory;
 import io.viewq.storage.identity.Owner;
+import io.viewq.storage.identity.PeerMarks;
 import io.viewq.storage.identity.SyncMark;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Map;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
@@ -16,7 +21,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Makes the {@link SyncMark} durable soon after each write, and copies it to the {@link
- * DiskHistory}. Each job has a thread, so no answer waits for either, and neither waits for the
+ * DiskHistory}, beside which it saves the {@link PeerMarks}. Each job has a thread, so no answer waits for either, and neither waits for the
  * other's disk.
  */
 final class MarkKeeper implements Closeable {
@@ -31,9 +36,12 @@ final class MarkKeeper implements Closeable {
   private final SyncMark mark;
   private final Admissions admissions;
   private final CountDownLatch closed = new CountDownLatch(1);
+  private final PeerMilestones peers;
+  private Map<NodeId, Milestone> savedPeers = Map.of();
   private boolean hasCopyFailed;
 
-  MarkKeeper(SyncMark mark, Admissions admissions, Owner owner) {
+  MarkKeeper(SyncMark mark, Admissions admissions, PeerMilestones peers, Owner owner) {
+    this.peers = peers;
     this.owner = owner;
     this.mark = mark;
     this.admissions = admissions;
@@ -46,6 +54,15 @@ final class MarkKeeper implements Closeable {
     } catch (IOException e) {
       LOG.warn("cannot read {}: {}", home.resolve(SyncMark.FILE), e.toString());
       return DiskHistory.EMPTY;
+    }
+  }
+
+  static Map<NodeId, Milestone> readPeers(Path home) {
+    try (RealDisk disk = new RealDisk(home)) {
+      return PeerMarks.read(disk);
+    } catch (IOException e) {
+      LOG.warn("cannot read {}: {}", home.resolve(PeerMarks.FILE), e.toString());
+      return Map.of();
     }
   }
 
@@ -76,12 +93,18 @@ final class MarkKeeper implements Closeable {
       if (!next.equals(stored)) {
         next.write(disk, owner);
       }
+      Map<NodeId, Milestone> seen = peers.snapshot();
+      if (!seen.equals(savedPeers)) {
+        PeerMarks.write(disk, seen);
+        savedPeers = seen;
+      }
       hasCopyFailed = false;
     } catch (IOException e) {
       if (!hasCopyFailed) {
         LOG.warn(
-            "cannot write {}, so after a reboot an old data directory may pass for a current one: {}",
+            "cannot write {} or {}, so after a reboot an old data directory may pass for a current one: {}",
             home.resolve(SyncMark.FILE),
+            PeerMarks.FILE,
             e.toString());
       }
       hasCopyFailed = true;

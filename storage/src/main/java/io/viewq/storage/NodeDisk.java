@@ -1,6 +1,7 @@
 package io.viewq.storage;
 
 import io.viewq.group.Checkpoint;
+import io.viewq.group.detector.PeerMilestones;
 import io.viewq.rows.Store;
 import io.viewq.storage.store.Forks;
 import java.io.IOException;
@@ -20,6 +21,9 @@ public interface NodeDisk {
 
   /** Returns the node's incarnation, standing and log. */
   DataDirectory directory();
+
+  /** Returns what the node has seen of its peers. What is added is saved within a second or so. */
+  PeerMilestones peerMilestones();
 
   /** Returns a group's store, the same one each time. For any thread. */
   Store store(int group);

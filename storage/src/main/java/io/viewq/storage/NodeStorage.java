@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.toMap;
 
 import io.viewq.group.Checkpoint;
 import io.viewq.group.Clock;
+import io.viewq.group.detector.PeerMilestones;
 import io.viewq.rows.Store;
 import io.viewq.storage.disk.Disk;
 import io.viewq.storage.disk.IoThreads;
@@ -46,6 +47,7 @@ public final class NodeStorage implements NodeDisk, AutoCloseable {
   private final RocksState state;
   private final DataDirectory directory;
   private final SpaceWatch space;
+  private final PeerMilestones peerMilestones;
 
   private final OutrankedCopies outranked;
   private final WholeFile addressFile;
@@ -90,6 +92,19 @@ public final class NodeStorage implements NodeDisk, AutoCloseable {
             new SecureRandom(),
             config.logLimits(disk.totalBytes()),
             host);
+    DiskHistory history =
+        config
+            .home()
+            .map(home -> MarkKeeper.readHistory(home, config.owner()))
+            .orElse(DiskHistory.EMPTY);
+    // Whoever takes all nodes back on purpose deletes their histories, and means this too.
+    peerMilestones =
+        new PeerMilestones(
+            config
+                .home()
+                .filter(_ -> !history.entries().isEmpty())
+                .map(MarkKeeper::readPeers)
+                .orElse(Map.of()));
     try (IoThreads recovery = new IoThreads(failed)) {
       recovery.start("load-store", 1).execute(NativeLibrary::loadAhead);
       int readers = Math.min(Runtime.getRuntime().availableProcessors(), MOST_SCANNERS);
@@ -97,14 +112,11 @@ public final class NodeStorage implements NodeDisk, AutoCloseable {
           DataDirectory.open(
               setup,
               recovery.start("log-scanner", readers),
-              config
-                  .home()
-                  .map(home -> MarkKeeper.readHistory(home, config.owner()))
-                  .orElse(DiskHistory.EMPTY));
+history);
     }
     headroom.takeBack();
     MarkKeeper marks =
-        own(new MarkKeeper(directory.mark(), directory.admissions(), config.owner()));
+        own(new MarkKeeper(directory.mark(), directory.admissions(), peerMilestones, config.owner()));
     threads.start("mark-sync", 1).execute(marks::keepSynced);
     config
         .home()
@@ -154,6 +166,11 @@ public final class NodeStorage implements NodeDisk, AutoCloseable {
   @Override
   public DataDirectory directory() {
     return directory;
+  }
+
+  @Override
+  public PeerMilestones peerMilestones() {
+    return peerMilestones;
   }
 
   /** Whether contents that some start did not trust are still in the directory. It blocks. */

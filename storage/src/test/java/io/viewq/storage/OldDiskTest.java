@@ -3,6 +3,7 @@ package io.viewq.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.viewq.group.NodeId;
+import io.viewq.group.detector.Milestone;
 import io.viewq.protocol.testing.KnownIssue;
 import io.viewq.storage.disk.Checksums;
 import io.viewq.storage.disk.RealDisk;
@@ -10,12 +11,14 @@ import io.viewq.storage.identity.DiskCondition;
 import io.viewq.storage.identity.DiskHistory;
 import io.viewq.storage.identity.MappedWitness;
 import io.viewq.storage.identity.Owner;
+import io.viewq.storage.identity.PeerMarks;
 import io.viewq.storage.identity.SyncMark;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.Map;
 import java.util.UUID;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -26,8 +29,11 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** An image of a node's directories, from before its last write, on a machine that has rebooted. */
 class OldDiskTest {
+  private static final long HOUR_MILLIS = 3_600_000;
+
   private final Owner owner = new Owner("test-" + UUID.randomUUID(), new NodeId(1));
   @TempDir Path root;
+  private long wallOffsetMillis;
 
   @BeforeEach
   void copyAndGoOn() throws Exception {
@@ -57,7 +63,7 @@ class OldDiskTest {
   }
 
   private RealNode start(String home, String data) throws IOException {
-    return new RealNode(new StorageConfig(root.resolve(data), owner).withHome(root.resolve(home)));
+    return new RealNode(new StorageConfig(root.resolve(data), owner).withHome(root.resolve(home)), wallOffsetMillis);
   }
 
   private DiskCondition standingWith(String home, String data) throws IOException {
@@ -183,6 +189,50 @@ class OldDiskTest {
   }
 
   @Test
+  void aReplacedDiskIsSetAsideThoughTheClockWasSetBack() throws Exception {
+    wallOffsetMillis = -HOUR_MILLIS;
+    serve("home", "other", 1);
+    reboot();
+
+    assertThat(standingWith("home", "data")).isEqualTo(DiskCondition.BLANK);
+  }
+
+  @Test
+  void aReplacedDiskThatHasSinceServedElsewhereIsKeptThoughTheClockWasSetBack() throws Exception {
+    wallOffsetMillis = -HOUR_MILLIS;
+    serve("home", "other", 1);
+    reboot();
+    wallOffsetMillis += HOUR_MILLIS / 2;
+    serve("elsewhere", "data", 3);
+    reboot();
+
+    assertThat(standingWith("home", "data")).isEqualTo(DiskCondition.UNPROVEN);
+  }
+
+  @Test
+  void thePeersMilestonesOutlastARebootAndDamageToOthers() throws Exception {
+    Milestone milestone = new Milestone(1, 2, 3);
+    try (RealNode node = start("home", "data")) {
+      node.storage.peerMilestones().note(new NodeId(2), milestone);
+      node.storage.peerMilestones().note(new NodeId(3), milestone);
+    }
+    reboot();
+    Path file = root.resolve("home").resolve(PeerMarks.FILE);
+    byte[] bytes = Files.readAllBytes(file);
+    bytes[20] ^= 1;
+    Files.write(file, bytes);
+
+    try (RealNode node = start("home", "data")) {
+      assertThat(node.storage.peerMilestones().snapshot())
+          .containsOnly(Map.entry(new NodeId(3), milestone));
+    }
+    Files.delete(root.resolve("home").resolve(SyncMark.FILE));
+    try (RealNode node = start("home", "data")) {
+      assertThat(node.storage.peerMilestones().snapshot()).isEmpty();
+    }
+  }
+
+  @Test
   void aReplacedDiskIsSetAsideThoughGroupsHaveMovedSince() throws Exception {
     serve("home", "other", 1);
     for (int added = 1; added < 4; added++) {
@@ -281,7 +331,7 @@ class OldDiskTest {
   }
 
   @Test
-  @KnownIssue("the machine is then bit for bit one that lost power when the image was taken")
+  @KnownIssue("the machine is bit for bit one that lost power then, so only a peer can expose it")
   void anImageOfBothDirectoriesIsNotSetAside() throws IOException {
     assertThat(standingWith("old-home", "old-data")).isEqualTo(DiskCondition.UNPROVEN);
   }

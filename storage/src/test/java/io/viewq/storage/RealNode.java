@@ -33,7 +33,12 @@ final class RealNode implements AutoCloseable {
   }
 
   RealNode(StorageConfig config) throws IOException {
-    storage = NodeStorage.open(config, CLOCK, ordering::add, failures::add);
+    this(config, 0);
+  }
+
+  RealNode(StorageConfig config, long wallOffsetMillis) throws IOException {
+    Clock clock = Clock.following(() -> CLOCK.wallMillis() + wallOffsetMillis);
+    storage = NodeStorage.open(config, clock, ordering::add, failures::add);
   }
 
   static void copyTree(Path from, Path to) throws IOException {

@@ -17,8 +17,8 @@ import java.util.function.LongSupplier;
  * safety. One thread makes all calls.
  *
  * <p>Peers are also each other's witnesses. Each remembers the other's last {@link Milestone} and
- * shows it in every heartbeat, so a machine that has been put back to an earlier time learns that
- * before such a peer trusts it again.
+ * shows it in every heartbeat, so a machine that has been put back to an earlier time, with its
+ * memory or without, learns that before such a peer trusts it again.
  */
 public final class FailureDetector {
   /** How often the host calls {@link #tick}, which sends each peer a heartbeat. */
@@ -53,6 +53,13 @@ public final class FailureDetector {
   /** A longer round trip is the echo of another process, or a silence that is judged as such. */
   private static final long LONGEST_WAY_MILLIS = 1_000;
 
+  /**
+   * A node that learns that its disk is an image ignores the peer that shows it for this long.
+   * Other images meet that peer meanwhile, and are not counted in a flush that this node leads. And its
+   * replicas sync the fact before the peer replaces its evidence.
+   */
+  static final long IMAGE_SILENCE_MILLIS = 2_000;
+
   /** Where the detector's heartbeats and verdicts go. Every peer starts out suspected. */
   public interface Output {
     void send(NodeId to, Heartbeat heartbeat);
@@ -77,6 +84,12 @@ public final class FailureDetector {
      * Says that this node has forgotten what it had synced. It must stop, and distrust its disk.
      */
     void foundOld(String why);
+
+    /**
+     * Says that the peer has seen this node sync more in another boot than this process found. It has
+     * given no vote on that since, so it may run on, as one whose disk no group has admitted.
+     */
+    void foundImage(NodeId witness, String why);
   }
 
   private enum Verdict {
@@ -88,6 +101,7 @@ public final class FailureDetector {
   private final NodeId self;
   private final Milestone atStart;
   private final LongSupplier syncs;
+  private final PeerMilestones witnessed;
   private final Clock clock;
   private final AwakeClock awake;
   private final Output output;
@@ -109,17 +123,20 @@ public final class FailureDetector {
    *
    * @param atStart where this process found the node's log
    * @param syncs counts on from there
+   * @param witnessed what earlier processes have seen of the peers. This one adds to it
    */
   public FailureDetector(
       NodeId self,
       Milestone atStart,
       LongSupplier syncs,
+      PeerMilestones witnessed,
       Collection<NodeId> peers,
       Clock clock,
       Output output) {
     this.self = self;
     this.atStart = atStart;
     this.syncs = syncs;
+    this.witnessed = witnessed;
     this.clock = clock;
     this.output = output;
     awake = new AwakeClock(clock);
@@ -140,7 +157,12 @@ public final class FailureDetector {
 
   /** Watches these peers from now on. No verdict is given on a former one. */
   public void setPeers(Collection<NodeId> watched) {
-    peers.keySet().stream().filter(node -> !watched.contains(node)).forEach(waitReports::parted);
+    for (NodeId node : peers.keySet()) {
+      if (!watched.contains(node)) {
+        waitReports.parted(node);
+        witnessed.forget(node);
+      }
+    }
     peers.keySet().retainAll(watched);
     watched.forEach(node -> peers.computeIfAbsent(node, Peer::new));
   }
@@ -210,7 +232,13 @@ public final class FailureDetector {
       output.foundOld(
           "the machine has been put back to an earlier time: its log is at batch %d, but %s has seen it at batch %d"
               .formatted(own.syncs(), from, seen.syncs()));
-    } else {
+    } else if (!peer.hasExposedImage && own.isOlderCopyThan(seen)) {
+      peer.hasExposedImage = true;
+      peer.ignoredUntil = awake.now() + IMAGE_SILENCE_MILLIS;
+      output.foundImage(from,
+          "the disk is an old image: its log ended at batch %d, but %s has seen it at batch %d"
+              .formatted(own.syncs(), from, seen.syncs()));
+    } else if (awake.now() >= peer.ignoredUntil) {
       peer.receive(heartbeat);
     }
   }
@@ -246,12 +274,13 @@ public final class FailureDetector {
             Milestone.NONE,
             LinkReport.NONE,
             Waits.NONE);
-    private Milestone witnessed = Milestone.NONE;
     private long lastSentMillis;
     private long lastArrivedMillis;
     private long heardAt = Integer.MIN_VALUE;
     private long confirmedAt;
     private long mutedUntil;
+    private boolean hasExposedImage;
+    private long ignoredUntil = Long.MIN_VALUE;
     private Verdict verdict = Verdict.SUSPECTED;
 
     Peer(NodeId node) {
@@ -269,7 +298,7 @@ public final class FailureDetector {
               isHeard(),
               pace.isSlow(),
               told,
-              witnessed,
+              witnessed.of(node),
               new LinkReport(paces.nearestMillis()),
               waits.after(now - waitsMillis));
       boolean isDue =
@@ -327,7 +356,7 @@ public final class FailureDetector {
       }
       if (heartbeat.hearsYou()) {
         // So a new process has been shown how far the last one came.
-        witnessed = heartbeat.own();
+        witnessed.note(node, heartbeat.own());
       }
       if (!heartbeat.health().equals(last.health())) {
         output.healthChanged(node, heartbeat.health());

@@ -1,35 +1,48 @@
 package io.viewq.group.detector;
 
+import io.viewq.group.Incarnation;
 import java.nio.ByteBuffer;
 
 /**
- * How far a node's log had come at one moment. Within an incarnation the count never falls, even
- * through a restart, unless the whole machine has been put back to an earlier time.
+ * How far a node's log had come at one moment. On one disk the count never falls, even through a
+ * reboot, unless that has been put back to an earlier time. Peers only hand a node's milestone back
+ * to it, so releases need not agree on what the fields mean.
  *
  * @param process drawn at random when the node's process started
- * @param start that of its {@link io.viewq.group.Incarnation}
+ * @param incarnation half of each of the two random numbers of its {@link Incarnation}, the disk's
+ *     first
  * @param syncs how many batches its log had ever synced
  */
-public record Milestone(long process, long start, long syncs) {
+public record Milestone(long process, long incarnation, long syncs) {
   /** Stands for a node of which nothing is known. */
   public static final Milestone NONE = new Milestone(0, 0, 0);
 
-  static final int BYTES = 3 * Long.BYTES;
+  public static final int BYTES = 3 * Long.BYTES;
+
+  public static Milestone of(long process, Incarnation incarnation, long syncs) {
+    long start = Integer.toUnsignedLong((int) incarnation.start());
+    return new Milestone(process, (incarnation.disk() << Integer.SIZE) | start, syncs);
+  }
 
   Milestone at(long laterSyncs) {
-    return new Milestone(process, start, laterSyncs);
+    return new Milestone(process, incarnation, laterSyncs);
   }
 
   /** Whether the other is of the same incarnation, and has come further. */
   boolean isBehind(Milestone other) {
-    return start == other.start && syncs < other.syncs;
+    return incarnation == other.incarnation && syncs < other.syncs;
   }
 
-  ByteBuffer writeTo(ByteBuffer bytes) {
-    return bytes.putLong(process).putLong(start).putLong(syncs);
+  /** Whether the other is of the same disk, in any boot of its machine, and has come further. */
+  boolean isOlderCopyThan(Milestone other) {
+    return (incarnation ^ other.incarnation) >>> Integer.SIZE == 0 && syncs < other.syncs;
   }
 
-  static Milestone readFrom(ByteBuffer bytes) {
+  public ByteBuffer writeTo(ByteBuffer bytes) {
+    return bytes.putLong(process).putLong(incarnation).putLong(syncs);
+  }
+
+  public static Milestone readFrom(ByteBuffer bytes) {
     return new Milestone(bytes.getLong(), bytes.getLong(), bytes.getLong());
   }
 }

@@ -101,7 +101,21 @@ public final class DurableState {
         && seat.disk() == incarnation.disk()) {
       admit(seat);
       save();
-      journal.sync(() -> durablyAdmitted = seat);
+      journal.sync(() -> durablyAdmitted = admitted.equals(seat) ? seat : durablyAdmitted);
+    }
+  }
+
+  /**
+   * Makes an unproven replica blank, since its disk is known to be an old image. It keeps its log,
+   * from which it catches up, or a recovery goes on.
+   */
+  public void forgetFormerAdmission() {
+    if (!admitted.equals(incarnation)) {
+      admitted = Incarnation.NONE;
+      durablyAdmitted = Incarnation.NONE;
+      isTenureInherited = false;
+      save();
+      journal.sync(() -> {});
     }
   }
 

@@ -6,6 +6,7 @@ import io.viewq.group.Checkpoint;
 import io.viewq.group.Epoch;
 import io.viewq.group.Group;
 import io.viewq.group.GroupConfig;
+import io.viewq.group.Incarnation;
 import io.viewq.group.NodeId;
 import io.viewq.group.RosterStatus;
 import io.viewq.group.Status;
@@ -503,6 +504,22 @@ public final class Replica implements Group {
    */
   public void forbidFounding() {
     local.location().forbidFounding();
+  }
+
+  /**
+   * Says that a peer has seen this node further on than its disk, which is thus an old image, and
+   * must not count as intact. That is no news if a recovery has gone on from the image without that
+   * peer: the group's history is then the image's own.
+   */
+  public void distrustDisk(NodeId witness) {
+    View last = local.log().lastView();
+    boolean isOfFormerHistory =
+        last != null
+            && last.lineup().era() > 0
+            && last.roster().incarnationOf(witness).equals(Incarnation.NONE);
+    if (!isOfFormerHistory) {
+      local.state().forgetFormerAdmission();
+    }
   }
 
   /** Passes on the failure detector's suspicion of a peer that is out of contact. */

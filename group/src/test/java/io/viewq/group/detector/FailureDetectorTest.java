@@ -3,10 +3,12 @@ package io.viewq.group.detector;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.viewq.group.Clock;
+import io.viewq.group.Incarnation;
 import io.viewq.group.NodeId;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -128,13 +130,40 @@ final class FailureDetectorTest implements Clock {
   }
 
   @Test
-  void anotherIncarnationIsNotHeldToTheLastOnesCount() {
+  void anotherDiskIsNotHeldToTheLastOnesCount() {
     b.syncs = 0;
-    b.start(99, 99);
+    b.start(99, new Incarnation(99, 99));
     run(100);
 
     assertThat(a.verdicts).containsExactly("n2 restarted", "trust n2");
     assertThat(b.verdicts).containsExactly("trust n1");
+  }
+
+  @Test
+  void aRebootOnTheSameDiskIsTrustedAtOnce() {
+    b.start(99, new Incarnation(b.incarnation.disk(), 99));
+    run(100);
+
+    assertThat(b.verdicts).containsExactly("trust n1");
+  }
+
+  @Test
+  void anImageIsFoundOutByAPeerThatHasRestartedAndKeepsAwayFromItForAWhile() {
+    b.syncs = 20;
+    run(100);
+
+    a.socket.clear();
+    b.socket.clear();
+    a.start(98, a.incarnation);
+    b.syncs = 10;
+    b.start(99, new Incarnation(b.incarnation.disk(), 99));
+    run(1_900);
+    assertThat(a.verdicts).isEmpty();
+    assertThat(b.verdicts).containsExactly("image");
+
+    run(200);
+    assertThat(a.verdicts).containsExactly("trust n2");
+    assertThat(b.verdicts).containsExactly("image", "trust n1");
   }
 
   @Test
@@ -202,7 +231,8 @@ final class FailureDetectorTest implements Clock {
     final List<String> verdicts = new ArrayList<>();
     FailureDetector detector;
     Health health = Health.GOOD;
-    long incarnation;
+    final PeerMilestones witnessed = new PeerMilestones(Map.of());
+    Incarnation incarnation;
     long syncs = 10;
     boolean paused;
     boolean deaf;
@@ -213,15 +243,15 @@ final class FailureDetectorTest implements Clock {
     End(int self, int peer) {
       this.self = new NodeId(self);
       this.peer = new NodeId(peer);
-      start(self, self);
+      start(self, new Incarnation(self, self));
     }
 
-    void start(long process, long newIncarnation) {
+    void start(long process, Incarnation newIncarnation) {
       incarnation = newIncarnation;
-      Milestone atStart = new Milestone(process, incarnation, syncs);
+      Milestone atStart = Milestone.of(process, incarnation, syncs);
       detector =
           new FailureDetector(
-              self, atStart, () -> syncs, List.of(peer), FailureDetectorTest.this, this);
+              self, atStart, () -> syncs, witnessed, List.of(peer), FailureDetectorTest.this, this);
     }
 
     void step() {
@@ -289,6 +319,11 @@ final class FailureDetectorTest implements Clock {
     public void foundOld(String why) {
       verdicts.add("old");
       paused = true;
+    }
+
+    @Override
+    public void foundImage(NodeId witness, String why) {
+      verdicts.add("image");
     }
   }
 }

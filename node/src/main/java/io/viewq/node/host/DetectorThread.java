@@ -51,11 +51,11 @@ final class DetectorThread {
     this.watches = watches;
     this.loop = node.threads().detector();
     this.links = node.peers().openHeartbeats(new Input());
-    long start = node.storage().directory().incarnation().start();
-    Milestone atStart = new Milestone(node.process(), start, node.log().syncsFound());
+    Milestone atStart =
+        Milestone.of(node.process(), node.storage().directory().incarnation(), node.log().syncsFound());
     this.detector =
         new FailureDetector(
-            node.self(), atStart, node.log()::syncs, List.of(), node.clock(), new Output());
+            node.self(), atStart, node.log()::syncs, node.storage().peerMilestones(), List.of(), node.clock(), new Output());
     detector.setLinkMeter(ordering::readingOf);
     detector.setWaitReports(applying.holders());
     loop.every(FailureDetector.TICK_MILLIS, this::tick);
@@ -169,6 +169,11 @@ final class DetectorThread {
     @Override
     public void foundOld(String why) {
       node.log().foundOld(why);
+    }
+
+    @Override
+    public void foundImage(NodeId witness, String why) {
+      ordering.loop().execute(() -> ordering.suspicions().distrustOwnDisk(witness, why));
     }
   }
 }

@@ -12,7 +12,9 @@ import io.viewq.group.NodeId;
 import io.viewq.group.RosterStatus;
 import io.viewq.group.Status;
 import io.viewq.group.View;
+import io.viewq.group.detector.Milestone;
 import io.viewq.group.detector.Pace;
+import io.viewq.group.detector.PeerMilestones;
 import io.viewq.group.flush.Consent;
 import io.viewq.group.log.Mark;
 import io.viewq.rows.MemoryStore;
@@ -34,6 +36,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -43,7 +46,11 @@ import org.jspecify.annotations.Nullable;
 /** One machine, with all that outlives a process, and the faults that can befall it. */
 public final class Node {
   /** All that a node had stored at one moment. */
-  public record Image(SimulatedDisk.Image files, List<MemoryStore> stores, Topology map) {}
+  public record Image(SimulatedDisk.Image files, List<MemoryStore> stores, Topology map, Map<NodeId, Milestone> peers) {
+    public Image(SimulatedDisk.Image files, List<MemoryStore> stores, Topology map) {
+      this(files, stores, map, Map.of());
+    }
+  }
 
   /** An image that includes the memory, of which only the witness outlives a process. */
   public record Machine(Image image, Testimony witnessed) {}
@@ -56,6 +63,10 @@ public final class Node {
   final SimulatedDisk disk;
   final SimulatedWitness witness = new SimulatedWitness();
   final Stores stores;
+
+  /** They share the disk's fate, and unlike a real node's are saved at once. */
+  PeerMilestones peerMilestones = new PeerMilestones(Map.of());
+
   boolean mayFailToApply;
   private boolean hasRoomForCopies = true;
   private int copyDelayMillis;
@@ -291,6 +302,11 @@ public final class Node {
     founded.clear();
   }
 
+  /** Has a stopped node lose what it saw of its peers, as if its directory were read-only. */
+  public void forgetPeers() {
+    peerMilestones = new PeerMilestones(Map.of());
+  }
+
   void recordFounded(int group) {
     founded.add(group);
   }
@@ -449,7 +465,7 @@ public final class Node {
 
   public Image image() {
     world.trace().print(id, () -> "has its disk copied");
-    return new Image(disk.image(), stores.image(), map);
+    return new Image(disk.image(), stores.image(), map, peerMilestones.snapshot());
   }
 
   public Machine machine() {
@@ -487,6 +503,7 @@ public final class Node {
   private void empty() {
     disk.wipe();
     stores.putBack(List.of());
+    forgetPeers();
     map = cluster.registry().firstMap(config);
     swapped = true;
   }
@@ -502,6 +519,7 @@ public final class Node {
     disk.restore(image.files);
     stores.putBack(image.stores);
     map = image.map;
+    peerMilestones = new PeerMilestones(image.peers);
   }
 
   /** Gives a machine that has never run those stores, by group, as {@code viewq restore} does. */

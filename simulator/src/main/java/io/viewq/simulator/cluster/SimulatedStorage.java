@@ -3,6 +3,7 @@ package io.viewq.simulator.cluster;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import io.viewq.group.detector.PeerMilestones;
 import io.viewq.rows.DiskRoom;
 import io.viewq.rows.MemoryStore;
 import io.viewq.rows.Store;
@@ -67,6 +68,11 @@ final class SimulatedStorage implements NodeDisk, DiskSpace {
   @Override
   public DataDirectory directory() {
     return directory;
+  }
+
+  @Override
+  public PeerMilestones peerMilestones() {
+    return node.peerMilestones;
   }
 
   @Override

@@ -73,10 +73,22 @@ final class UnrecordedForkScenariosTest {
   @Test
   void soDoesAParentThatNeedsNoRecovery() {
     loseTheSplit(false);
+    machine(6).forgetPeers(); // It would expose the two old disks, and the parent would wait.
 
     startLaggingNode();
 
     recoverChild();
+    story.finish();
+  }
+
+  @Test
+  void andOneThatNeedsItSinceThatNodeHasExposedTheOldDisks() {
+    loseTheSplit(false);
+    startLaggingNode();
+    assertThat(operator.replicasOf(PARENT)).noneMatch(it -> it.status().ready());
+
+    recoverParentAndChild();
+
     story.finish();
   }
 

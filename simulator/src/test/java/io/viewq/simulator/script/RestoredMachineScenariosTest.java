@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.viewq.group.Epoch;
 import io.viewq.group.View;
+import io.viewq.group.flush.Consent;
 import io.viewq.group.message.Message;
 import io.viewq.protocol.testing.KnownIssue;
 import io.viewq.protocol.wire.TaskState;
@@ -17,26 +18,33 @@ import io.viewq.simulator.cluster.Interception;
 import io.viewq.simulator.cluster.Node;
 import io.viewq.simulator.cluster.Packet;
 import io.viewq.simulator.cluster.Setup;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** A machine of three is put back to an earlier time, with the witness that is in its memory. */
+/** Machines of three are put back to an earlier time, with their memory and witness or without. */
 final class RestoredMachineScenariosTest extends DeviceStory {
   RestoredMachineScenariosTest() {
     super(Setup.plain(3));
   }
 
-  @Test
-  void aPeerThatKeptRunningStopsItFromVoting() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aPeerThatHasSeenItSinceStopsItFromVoting(boolean peerRestarts) {
     Node.Machine earlier = story.node(B).machine();
     Interception toC = story.intercept(packets().to(C));
     enqueue(A, "x");
     story.runFor(ofMillis(100));
 
     story.crash(A);
+    if (peerRestarts) {
+      story.crash(C);
+    }
     toC.lift();
     story.dismissCheckers();
     story.node(B).restore(earlier);
-    story.start(B);
+    story.start(B, C);
     story.runUntil("B stops", () -> !story.node(B).isRunning());
     story.start(B);
     assertNoViewForms(B, C);
@@ -61,6 +69,57 @@ final class RestoredMachineScenariosTest extends DeviceStory {
 
     story.awaitView(B, C);
     assertThat(story.stateOf("x", B)).isEqualTo(TaskState.TASK_STATE_UNSPECIFIED);
+  }
+
+  /** The third node, whose log lacks the task too, is out of the other image's reach at first. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1_000})
+  void twoImagesWithoutMemoryAreExposedByTheThirdAfterAPowerCut(int unreachableMillis) {
+    Node.Image ofA = story.node(A).image();
+    Node.Image ofB = story.node(B).image();
+    Interception toC = story.intercept(packets().to(C));
+    enqueue(A, "x");
+    story.runFor(ofMillis(100));
+
+    story.dismissCheckers();
+    story.node(A).rollBack(ofA);
+    story.node(B).rollBack(ofB);
+    story.reboot(A, B, C);
+    toC.lift();
+    story.cut(B, C);
+    story.cut(C, B);
+    story.start(A, B, C);
+    story.runFor(ofMillis(unreachableMillis));
+    story.mend();
+    assertNoViewForms(A, B, C);
+
+    story.crash(A, B);
+    story.start(A, B);
+    assertNoViewForms(A, B, C);
+
+    assertThat(story.node(C).recover(0, Consent.TO_ANY_LOG)).isTrue();
+    story.runUntil("all serve", () -> Stream.of(A, B, C).allMatch(story::isReady));
+  }
+
+  @Test
+  void oneImageWithoutMemoryCatchesUpAfterAPowerCutAndCountsAgainInTheNext() {
+    Node.Image ofB = story.node(B).image();
+    enqueue(A, "x");
+    story.runFor(ofMillis(100));
+
+    story.node(B).rollBack(ofB);
+    story.reboot(A, B, C);
+    story.start(A, B, C);
+    story.runUntil("all serve", () -> Stream.of(A, B, C).allMatch(story::isReady));
+    story.reboot(A, B, C);
+    story.start(A, B, C);
+    story.runUntil("all serve", () -> Stream.of(A, B, C).allMatch(story::isReady));
+
+    assertThat(story.views())
+        .extracting(View::cause)
+        .containsSubsequence(View.Cause.FULL_ROSTER, View.Cause.COLD_START);
+    assertThat(story.stateOf("x", B)).isEqualTo(TaskState.READY);
+    story.finish();
   }
 
   // The groups' messages may come before the heartbeat that would stop it. It is suspected then.
