@@ -21,10 +21,7 @@ then found by reading the code:
 **Cost.** A read-only node that has a `cluster.map` starts no group empty, even if none has ever moved. With one replica it cannot be drained, which the build
 6ff92d9 allowed after a copy by hand. A start makes two more syncs if there is such a file.
 
-**Still open.** A larger group moves without some of its nodes, and must, since they may be dead. So a majority of its old nodes may have old files whatever
-a running node does, and so may any node that is installed from an old copy. With their data lost and the nodes that know better off, they have the very files
-and see the very network of nodes whose group never moved, which must be able to start empty. No rule can tell the two apart.
+**Closed since.** A majority of a larger group's old nodes could have old files whatever a running node did, and this entry held that no rule could tell them from nodes whose group had never moved.
+That was wrong: [an empty start now needs the running directory's map](../decisions/old-files-found-nothing.md), which replaced the guards above. It was [tried again](../decisions/assumptions-revisited.md) on real processes.
 
-**Tests.** In `NodeTest`, `aSeedFromBeforeTheFirstMoveStartsNoGroupEmptyEither`, `aSeedThatAloneCannotBeWrittenStartsNoGroupEmpty`, and
-`anOutdatedSeedInAWritableDirectoryStartsNoGroupEmpty`, which is expected to fail. `MapCacheTest.anOnlyCopyLeavesOnlyOnceTheSeedSaysSo` and
-`RecoverCommandTest.saysWhyTheNodesStartNoGroupEmpty`.
+**Tests.** `NodeTest.anOutdatedSeedStartsNoGroupEmpty`, and `OldFilesTest`.

@@ -30,14 +30,10 @@ The files of an earlier release need none of this: they [found nothing](wrong-pa
 | Call every five seconds, as parents do | Each first start would have to wait that long. |
 
 **What stays open.** No call arrives if those five nodes are down or cut off, or if the first nodes come back under other addresses. Nor does
-one count if the caller's certificate is the site's own and lacks the `viewq:` name. That call does arrive, but it proves nothing of its
-sender, and a veto is kept for good. If no call arrives, the first nodes have the files, the disks and the network of their first start, at which they
-must found the cluster. The age of the files that `init` wrote would tell most reinstalls from a first start. That is not built, because it would also
-stop a new cluster whose files were prepared long before, and a cluster is meant to serve once its nodes are started. Only a founding step by the
-operator could tell the two apart in every case.
+one count if the caller's certificate is the site's own and lacks the `viewq:` name. Since then, [files found a cluster only for a day](../decisions/old-files-found-nothing.md),
+and a machine that has not rebooted is stopped by its witness. [The rest](../decisions/assumptions-revisited.md) cannot be told from a first start.
 
 **Cost.** A new cluster's first start takes a second longer. Five nodes dial a removed founder's address for as long as the cluster lives.
 
 **Tests.** In `NodeTest`, `firstNodesThatAreInstalledAnewFoundNothingWhileTheClusterRunsElsewhere` and
-`aFirstNodeThatWasInstalledAnewRemembersTheClustersCall`. `ChangingClusterTest.theFounderIsHandedDownThoughNoNodesFilesAreAtHand`. For the open part,
-`firstNodesThatAreInstalledAnewFoundNothingWhileTheClusterIsOutOfReach`, which is expected to fail.
+`aFirstNodeThatWasInstalledAnewRemembersTheClustersCall`. `ChangingClusterTest.theFounderIsHandedDownThoughNoNodesFilesAreAtHand`. `OldFilesTest` has the later fixes, and the open part.

@@ -19,6 +19,16 @@ The new disk began with the groups of the old one, but each move overwrote that 
 
 On a real cluster, a node was rebuilt, a fourth was added, and the first rebooted on its former disk. It set that aside.
 
+## A clock that was set back
+
+Found by a model that read the code. The former disk is kept if it has run since its successor did, as it may have on another machine, and that was judged by the wall times of their marks.
+With the clock set back between the two disks, the former one always looked the later.
+
+The history's order says which disk came later. If their times say otherwise, the former disk's own mark is now held against the history's copy of it, which has the same clock.
+Within 5 s of each other, they show that it has not run elsewhere. A batch number cannot do that, since a crash leaves the copy any number of batches behind. No format changed.
+
+A node that cannot write its history has only the witness, and still goes by the clock. `OldDiskTest.aReplacedDiskIsSetAsideThoughTheClockWasSetBack` shows the fix, and the test after it that a disk which has served elsewhere is kept.
+
 ## What stays
 
 Dropping either condition would set aside data that may be the only copy.

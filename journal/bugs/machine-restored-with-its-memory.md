@@ -26,7 +26,7 @@ its promise, its request for one, and an append of a round that is past.
 
 ## What stays open
 
-The node is found out only by a process that saw it after the snapshot, and that has run and been its neighbour since.
+The node is found out only by a peer that saw it after the snapshot, and that has been its neighbour since. That peer may have restarted, and the machine may have rebooted: see [two images](two-images-undid-confirmed-work.md).
 
 **No fix is possible** if every node that saw it is down or cut off, or if none did. The others are then in exactly the state that they would have if the machine had merely been paused since the snapshot.
 A group must go on after a pause, so it goes on here. Telling the two apart takes a counter outside the machines.
@@ -35,8 +35,6 @@ A group must go on after a pause, so it goes on here. Telling the two apart take
 
 | gap | what would narrow it | why it was left |
 |---|---|---|
-| The peers that saw it have restarted | Keeping the counts on their disks | It is a new durable record, which must be forgotten whenever an operator puts an old copy back on purpose. |
-| The machine has also rebooted, so its count is of another incarnation (old-disks.md) | Comparing counts by disk, since they go on through a reboot | It would also condemn a copy that is put back on purpose, which may be the only one. |
 | A peer's count is up to one heartbeat, 30 ms, behind | Acknowledging only what the other peers have heard of | It would add a round trip to every answer. |
 | A restored process syncs as many batches as it forgot before it meets a peer that knows | A digest of the batches in place of a count | A node would have to keep the digests of its past. |
 

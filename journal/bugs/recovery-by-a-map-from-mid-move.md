@@ -16,6 +16,6 @@ Found by a model testing the operator's tools.
 **Tried.** Having the node call those nodes itself, and give them 5 s to report their groups. A reviewing model showed that replicas which wait for a majority never report, so no margin would do.
 
 **Cost.** To give up a group in the middle of a move, its new nodes must run as well, if only on empty disks.
-A plain request that names a moving group and has `start_empty` gives that group up without asking its new nodes. A map from before the change shows no move, and stays a known issue.
+A plain request that named a moving group, and a map from before the change, were [closed later](../decisions/old-files-found-nothing.md).
 
-**Tests.** `RecoverCommandTest.startsNoGroupEmptyThatMayHaveMovedToSilentNodes` and `NodeTest.aSeedFromMidMoveStartsNoGroupEmptyThatIsNotNamed`.
+**Tests.** `RecoverCommandTest.startsNoGroupEmptyThatMayHaveMovedToSilentNodes` and `NodeTest.aSeedFromMidMoveStartsNoGroupEmptyThatHasMoved`.

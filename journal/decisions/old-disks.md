@@ -23,7 +23,7 @@ The evidence now outlives a reboot. `SyncMark` is the file `synced`, which names
 ## What remains
 
 **An image of both directories, and a reboot.** The machine is then bit for bit one that lost power when the image was taken, and that must resume by itself.
-Only other machines can know better. The cold start asks them, and needs one current disk among those that answer. The same holds for an image of the data
+Only other machines can know better. The cold start asks them for their logs, and their heartbeats [expose the image](../bugs/two-images-undid-confirmed-work.md) if they have seen it since. The same holds for an image of the data
 directory that is less than a second older than the crash, for a node that cannot write its own directory, and for a disk that this release has never run on or that
 twelve others have followed.
 
