@@ -74,7 +74,7 @@ Groups without a standby were at first still exempt at other times, for fear tha
 
 A promotion was also taken back only if the directory knew all its nodes and groups. That had looked like a loss of convenience. But after a keeper was replaced, or a zone split off, the adoption took the promotion's era without its fence, so `resume` needed no word while the old side served. Two scripted histories showed it. The adoption now restores the fence after the nodes and groups, and judges "recovered since" by the map from before. Until then the new side keeps its own map.
 
-The directory's own group has no grants, and neither has a group at level 2, so the real disks can still serve in the era of a paused recovery. By reading, two histories then need those disks to return during the recovery and be lost again, which the assumption about `recover` rules out. It was not reproduced, and is left.
+The directory's own group has no grants, and neither has a group at level 2, so the real disks can still serve in the era of a paused recovery. By reading, two histories then need those disks to return during the recovery and be lost again, which the assumption about `recover` rules out. It was [reproduced and fixed later](../bugs/directory-shared-an-era.md).
 
 ### A copy that has missed an era
 
