@@ -21,8 +21,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Makes the {@link SyncMark} durable soon after each write, and copies it to the {@link
- * DiskHistory}, beside which it saves the {@link PeerMarks}. Each job has a thread, so no answer waits for either, and neither waits for the
- * other's disk.
+ * DiskHistory}, beside which it saves the {@link PeerMarks}. Each job has a thread, so no answer
+ * waits for either, and neither waits for the other's disk.
  */
 final class MarkKeeper implements Closeable {
   private static final Logger LOG = LoggerFactory.getLogger(MarkKeeper.class);

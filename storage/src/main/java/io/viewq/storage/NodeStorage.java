@@ -108,15 +108,13 @@ public final class NodeStorage implements NodeDisk, AutoCloseable {
     try (IoThreads recovery = new IoThreads(failed)) {
       recovery.start("load-store", 1).execute(NativeLibrary::loadAhead);
       int readers = Math.min(Runtime.getRuntime().availableProcessors(), MOST_SCANNERS);
-      directory =
-          DataDirectory.open(
-              setup,
-              recovery.start("log-scanner", readers),
-history);
+      directory = DataDirectory.open(setup, recovery.start("log-scanner", readers), history);
     }
     headroom.takeBack();
     MarkKeeper marks =
-        own(new MarkKeeper(directory.mark(), directory.admissions(), peerMilestones, config.owner()));
+        own(
+            new MarkKeeper(
+                directory.mark(), directory.admissions(), peerMilestones, config.owner()));
     threads.start("mark-sync", 1).execute(marks::keepSynced);
     config
         .home()

@@ -63,7 +63,9 @@ class OldDiskTest {
   }
 
   private RealNode start(String home, String data) throws IOException {
-    return new RealNode(new StorageConfig(root.resolve(data), owner).withHome(root.resolve(home)), wallOffsetMillis);
+    return new RealNode(
+        new StorageConfig(root.resolve(data), owner).withHome(root.resolve(home)),
+        wallOffsetMillis);
   }
 
   private DiskCondition standingWith(String home, String data) throws IOException {

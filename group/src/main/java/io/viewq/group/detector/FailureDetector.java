@@ -55,8 +55,8 @@ public final class FailureDetector {
 
   /**
    * A node that learns that its disk is an image ignores the peer that shows it for this long.
-   * Other images meet that peer meanwhile, and are not counted in a flush that this node leads. And its
-   * replicas sync the fact before the peer replaces its evidence.
+   * Other images meet that peer meanwhile, and are not counted in a flush that this node leads. And
+   * its replicas sync the fact before the peer replaces its evidence.
    */
   static final long IMAGE_SILENCE_MILLIS = 2_000;
 
@@ -86,8 +86,8 @@ public final class FailureDetector {
     void foundOld(String why);
 
     /**
-     * Says that the peer has seen this node sync more in another boot than this process found. It has
-     * given no vote on that since, so it may run on, as one whose disk no group has admitted.
+     * Says that the peer has seen this node sync more in another boot than this process found. It
+     * has given no vote on that since, so it may run on, as one whose disk no group has admitted.
      */
     void foundImage(NodeId witness, String why);
   }
@@ -235,7 +235,8 @@ public final class FailureDetector {
     } else if (!peer.hasExposedImage && own.isOlderCopyThan(seen)) {
       peer.hasExposedImage = true;
       peer.ignoredUntil = awake.now() + IMAGE_SILENCE_MILLIS;
-      output.foundImage(from,
+      output.foundImage(
+          from,
           "the disk is an old image: its log ended at batch %d, but %s has seen it at batch %d"
               .formatted(own.syncs(), from, seen.syncs()));
     } else if (awake.now() >= peer.ignoredUntil) {

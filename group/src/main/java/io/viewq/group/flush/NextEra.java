@@ -65,7 +65,7 @@ final class NextEra {
    */
   static boolean isOthersEra(Local local, Cut cut, Epoch epoch) {
     return epoch.era() > cut.log().end().epoch().era()
-        && local.environment().records().grantsEras();
+        && local.environment().records().givesOrdinaryEras();
   }
 
   private Era.Purpose purposeOf(Cut cut) {

@@ -44,8 +44,8 @@ public interface HostRecords {
     return CompletableFuture.completedFuture(request.ungranted());
   }
 
-  /** Whether an authority outside the group grants those eras. */
-  default boolean grantsEras() {
+  /** Whether it gives one for {@link Era.Purpose#ORDINARY} too, granted or not. */
+  default boolean givesOrdinaryEras() {
     return false;
   }
 

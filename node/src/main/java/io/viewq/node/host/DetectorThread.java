@@ -52,10 +52,17 @@ final class DetectorThread {
     this.loop = node.threads().detector();
     this.links = node.peers().openHeartbeats(new Input());
     Milestone atStart =
-        Milestone.of(node.process(), node.storage().directory().incarnation(), node.log().syncsFound());
+        Milestone.of(
+            node.process(), node.storage().directory().incarnation(), node.log().syncsFound());
     this.detector =
         new FailureDetector(
-            node.self(), atStart, node.log()::syncs, node.storage().peerMilestones(), List.of(), node.clock(), new Output());
+            node.self(),
+            atStart,
+            node.log()::syncs,
+            node.storage().peerMilestones(),
+            List.of(),
+            node.clock(),
+            new Output());
     detector.setLinkMeter(ordering::readingOf);
     detector.setWaitReports(applying.holders());
     loop.every(FailureDetector.TICK_MILLIS, this::tick);

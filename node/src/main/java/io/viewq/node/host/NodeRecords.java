@@ -46,8 +46,8 @@ record NodeRecords(HostContext node, int group) implements HostRecords {
   }
 
   @Override
-  public boolean grantsEras() {
-    return group != node.cluster().directory() && node.directory().map().level() >= EraGrant.LEVEL;
+  public boolean givesOrdinaryEras() {
+    return group == node.cluster().directory() || node.directory().map().level() >= EraGrant.LEVEL;
   }
 
   @Override

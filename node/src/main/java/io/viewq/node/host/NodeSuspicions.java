@@ -209,7 +209,8 @@ public final class NodeSuspicions {
 
   /** Says that this node is not to be trusted either. See {@link Replica#distrustDisk}. */
   void distrustOwnDisk(NodeId witness, String why) {
-    LOG.warn("{}. Groups that have not gone on from it count it as lost until it has caught up", why);
+    LOG.warn(
+        "{}. Groups that have not gone on from it count it as lost until it has caught up", why);
     replicas.accept(replica -> replica.distrustDisk(witness));
   }
 

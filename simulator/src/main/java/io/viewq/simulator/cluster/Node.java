@@ -46,7 +46,11 @@ import org.jspecify.annotations.Nullable;
 /** One machine, with all that outlives a process, and the faults that can befall it. */
 public final class Node {
   /** All that a node had stored at one moment. */
-  public record Image(SimulatedDisk.Image files, List<MemoryStore> stores, Topology map, Map<NodeId, Milestone> peers) {
+  public record Image(
+      SimulatedDisk.Image files,
+      List<MemoryStore> stores,
+      Topology map,
+      Map<NodeId, Milestone> peers) {
     public Image(SimulatedDisk.Image files, List<MemoryStore> stores, Topology map) {
       this(files, stores, map, Map.of());
     }

@@ -157,8 +157,8 @@ final class ObservedReplica implements Group {
     }
 
     @Override
-    public boolean grantsEras() {
-      return records.grantsEras();
+    public boolean givesOrdinaryEras() {
+      return records.givesOrdinaryEras();
     }
 
     @Override

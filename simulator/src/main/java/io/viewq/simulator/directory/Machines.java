@@ -2,6 +2,7 @@ package io.viewq.simulator.directory;
 
 import io.viewq.simulator.check.CheckFailure;
 import io.viewq.simulator.cluster.Cluster;
+import io.viewq.simulator.cluster.Network;
 import io.viewq.simulator.cluster.Node;
 import io.viewq.simulator.cluster.RunningNode;
 import io.viewq.simulator.core.World;
@@ -27,6 +28,10 @@ final class Machines {
   Machines(World world, Cluster cluster) {
     this.world = world;
     this.cluster = cluster;
+  }
+
+  Network network() {
+    return cluster.network();
   }
 
   List<Node> installed() {
