@@ -24,7 +24,7 @@ A map names a promotion only while it has its fence. Clients keep what they have
 
 Dropping the old side's answers is not enough. It would already have added the task or superseded the session, and its robots would do that task a second time. So the request must not be applied there.
 
-- **Over HTTP the node checks.** A balancer can take each request of one connection to another node, and a plain client has no table of zones. It repeats an opaque header, `Viewq-Promoted`, which costs the recipe eight lines. Without a promotion there is no header, and a request costs one look-up more.
+- **Over HTTP the node checks.** A balancer can take each request of one connection to another node, and a plain client has no table of zones. It repeats an opaque header, `Viewq-Promoted`, which costs the recipe nine lines. Without a promotion there is no header, and a request costs one look-up more.
 - **The Java client checks by itself.** A node of 0.5.0 refuses a request with an unknown field, so a new one would have protected nobody below level 4. A native connection leads to one node, and begins with a ping that gives its map's version. After a promotion, the first request for that site on a connection to a given address waits for that ping, which costs a round trip and 25 ms.
 
 Both use `PromotedSites`. Both also drop the answer to a copy that was sent before the client had heard.
@@ -46,4 +46,4 @@ The first plan for a switch was to have the old nodes list the host among `stand
 
 ## Checks
 
-`moves.csv` crosses the change, the state of the old nodes and the kind of caller, and `MovesTest` and `test_moves.py` play its 35 rows against scripted nodes. `FailoverTest`'s known issue, that the map's other nodes are never asked, now asserts that they are.
+`moves.csv` crosses the change, the state of the old nodes and the kind of caller, and `MovesTest` and `test_moves.py` play its 35 rows against scripted nodes. The former Java client fails 10 of them. The former Python client failed 7 in an earlier form of its test, which asked the standby at once. `FailoverTest`'s known issue, that the map's other nodes are never asked, now asserts that they are.
