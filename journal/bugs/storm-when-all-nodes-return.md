@@ -34,3 +34,7 @@ No pacing of dials could therefore gain more than 2 s. Every client was answered
 A device whose address changes during three unanswered handshakes waits until they are closed, after 10 to 14 s.
 
 **Tests.** `ReturningNodesTest`. Its expected failure now passes. It asks that an excess lasts for five looks, since one node can see a new connection before another sees the old one's end. The old client fails it still.
+
+## One dial too many
+
+On starved cores `aClientDialsNoMoreOfThemThanItNeeds` failed in 5 of 16 runs. The longer wait for a standby was suspected first, but with the old wait it failed in 1 of 30. A trace of the dials showed two in one turn: `Route.chooseAny` warmed the sequencer's link up, and then dialled another node on the same permission. A dial that had only just begun did not count either. With both mended, 48 runs on three cores passed. The test is unchanged.

@@ -137,6 +137,9 @@ final class Route {
   @Nullable Link chooseAny() {
     warmUp(Link::want);
     Link opening = first(link -> link.isOpen() && isPromising(link));
+    if (opening == null && !mayDial()) {
+      return chooseOpen(); // Warming up has dialled the last one that was allowed.
+    }
     Link promising = opening != null ? opening : pace.choose(sequencer, nextToDial());
     return promising != null ? promising : leastBad(Link::isAvailable);
   }
