@@ -56,6 +56,8 @@ class AioTest(unittest.IsolatedAsyncioTestCase):
                 seen += len(await claim)
             await enqueue
         await self.client._calls.settle()
+        while self.client._calls._settling:  # That waits only two seconds.
+            await self.client._calls.settle()
 
         queue = await self.zone.queue("q")
         self.assertEqual((queue.claimed, queue.ready, queue.dead), (seen, 200 - seen, 0))
