@@ -14,7 +14,12 @@ Start with [the flush](decisions/flush-and-primary-partition.md), [operation IDs
 - [A promotion, and its fence](decisions/promotion-and-its-fence.md)
 - [A split that no map knows comes back from its parent](decisions/splits-that-no-map-knows.md)
 - [A standby's copies](decisions/standby-copies.md)
+- [Custody of copies, and one change at a time](decisions/custody-of-copies.md)
 - [The switch, the gap and the way home](decisions/the-way-home.md)
+- [What a promotion can know of its loss](decisions/what-a-promotion-can-know.md)
+- [Where a group's tasks are](decisions/where-a-groups-tasks-are.md)
+- [Where an era begins](decisions/where-an-era-begins.md)
+- [Which assumptions are needed, and which were only unfixed](decisions/assumptions-revisited.md)
 
 ### Exactly once
 
@@ -132,6 +137,7 @@ Start with [the flush](decisions/flush-and-primary-partition.md), [operation IDs
 - [Five tests that each failed once on a loaded machine](decisions/failures-on-a-loaded-machine.md)
 - [Five tests that had become weaker than in 0.2.0](decisions/tests-made-strict-again.md)
 - [Leads that nobody has tried in 0.4.0](decisions/untried-leads-in-0.4.md)
+- [Level 4, and what guards level 3](decisions/guarding-level-3.md)
 - [Planted bugs, and what the checkers may see](decisions/planted-bugs.md)
 - [The random tests of waves had most of their verbs refused](decisions/random-tests-had-their-verbs-refused.md)
 - [The simulator runs the host and the relay](decisions/simulated-host.md)
@@ -154,6 +160,7 @@ Start with [the flush](decisions/flush-and-primary-partition.md), [operation IDs
 - [Grants, fences and adoption](decisions/grants-and-fences.md)
 - [Guards against operators' mistakes](decisions/operators-mistakes.md)
 - [Host names, and nodes that stay down](decisions/names.md)
+- [How a client follows its site, and never goes back](decisions/clients-and-moved-sites.md)
 - [Measuring a chain of sites](decisions/the-chain.md)
 - [Moving zones: ownership and operation](decisions/moving-zones.md)
 - [Old data is left to a frozen copy of 0.4.0](decisions/frozen-release.md)
@@ -170,6 +177,7 @@ Start with [the flush](decisions/flush-and-primary-partition.md), [operation IDs
 ### Tokens and certificates
 
 - [Revoking a name](decisions/revoking-a-name.md)
+- [Who may do what: one table for peers, and one for admins](decisions/who-may-do-what.md)
 
 ### Tools
 
@@ -191,6 +199,7 @@ Start with [the flush](decisions/flush-and-primary-partition.md), [operation IDs
 ### Workers
 
 - [A restarted worker that need not wait](decisions/resuming-at-once.md)
+- [Proving that all of a crashed program is gone](decisions/marking-a-workers-processes.md)
 - [The clock by which a Worker judges its lease](decisions/lease-clocks.md)
 
 ## Measurements
@@ -229,19 +238,33 @@ Start with [the flush](decisions/flush-and-primary-partition.md), [operation IDs
 
 - [A backup could be damaged in transit, or give up too soon](bugs/backups-damaged-or-given-up.md)
 - [A backup failed on a slow link](bugs/backup-on-a-slow-link.md)
+- [A backup skipped a group that served, since its parent's standby was behind](bugs/backup-skipped-a-serving-child.md)
 - [A backup succeeded, and lacked a whole site](bugs/backup-lacked-a-site.md)
+- [A backup went by where a group serves, and passed without a site's groups](bugs/backup-went-by-where-a-group-serves.md)
 - [A directory that was recovered at level 1 took forgotten nodes for removed](bugs/recovered-at-the-first-level.md)
 - [A forgotten split's child ran as another group](bugs/forgotten-child-under-a-new-number.md)
 - [A group was founded again, empty](bugs/founding-that-never-reached-the-directory.md)
+- [A keeper said that it was filled, and lacked the latest work](bugs/heir-was-filled-too-soon.md)
+- [A keeper set the same group aside without end](bugs/keeper-set-a-copy-aside-without-end.md)
+- [A keeper that left during a switch deleted the only copies](bugs/keeper-leaving-in-a-switch.md)
+- [A keeper whose clock had stood still hid its lag](bugs/a-keepers-old-clock-hid-its-lag.md)
+- [A keeper's start deleted the last copy of a forgotten site](bugs/restart-deleted-a-forgotten-copy.md)
 - [A move or a new site after a recovery kept a forgotten site out for good](bugs/forgotten-site-kept-out.md)
+- [A new era was not above all earlier tokens](bugs/era-was-not-above-earlier-tokens.md)
 - [A node that a restore had left out kept an earlier release's cluster waiting](bugs/left-out-node-vetoed-a-restore.md)
 - [A node that a restore left out took groups' only copies](bugs/moves-to-a-node-left-out-of-a-restore.md)
 - [A node with a read-only directory started moved groups empty](bugs/empty-start-from-a-map-without-moves.md)
+- [A promotion left out a group that was changing sides](bugs/a-promotion-left-out-a-group-that-was-changing-sides.md)
+- [A promotion lost more than its plan showed, and kept the plan's time](bugs/a-promotion-lost-more-than-its-plan-showed.md)
+- [A promotion removed the nodes that had the gap](bugs/promotion-removed-the-nodes-with-the-gap.md)
 - [A recovered directory could lose revocations, and use a version twice](bugs/recovering-the-directory.md)
 - [A recovered directory never learned what it had forgotten](bugs/directory-learns-back.md)
 - [A recovered group could serve before the directory had the operator's maps](bugs/group-recovered-ahead-of-the-files.md)
+- [A recovery applied aborted operations, changed answers and hid events](bugs/recovery-applied-aborted-operations.md)
+- [A recovery at the old side outranked a forgotten promotion](bugs/a-recovery-at-the-old-side-outranked-a-promotion.md)
 - [A recovery began an era in which others had served](bugs/era-begun-twice.md)
 - [A recovery emptied a group that had moved away](bugs/recovery-by-a-map-from-mid-move.md)
+- [A recovery in the middle of an upgrade made an absent site set its data aside](bugs/forced-rise-set-a-sites-data-aside.md)
 - [A recovery of the directory brought a removed node back](bugs/removed-node-came-back.md)
 - [A recovery passed over the surviving copy](bugs/recovery-passed-over-the-survivor.md)
 - [A recovery preferred a restored backup to a group's live history](bugs/restore-over-a-group-that-has-served.md)
@@ -255,24 +278,43 @@ Start with [the flush](decisions/flush-and-primary-partition.md), [operation IDs
 - [A restored group ended leases in its first 30 seconds](bugs/restore-gave-leases-no-grace.md)
 - [A restored group fell to level 1, and a recovered one rose too soon](bugs/level-after-a-restore-or-recovery.md)
 - [A restored secure cluster refused every request, while `status` said that all groups serve](bugs/restored-cluster-without-a-map.md)
+- [A site's restore left a zone to a parent that had gone elsewhere](bugs/site-restore-left-a-child-to-an-absent-parent.md)
+- [A switch deleted a group before a keeper had it](bugs/switch-deleted-a-group-too-soon.md)
 - [A zone that had moved between two forgotten sites had no owner](bugs/zone-between-forgotten-sites.md)
+- [After a promotion in a switch, the old nodes deleted the groups that had moved](bugs/promotion-in-a-switch-deleted-copies.md)
+- [After a restore with a gap, a zone had no group, for good](bugs/kept-zone-had-no-group-after-a-restore.md)
 - [After a restore, `replace` founded a waiting group empty](bugs/added-node-founded-a-restored-group-empty.md)
 - [After a restore, a Worker completed an earlier task of the same id](bugs/restore-completed-a-namesake.md)
+- [After a second restore, a moved zone's live tasks were offered for import](bugs/live-tasks-were-offered-for-import.md)
+- [An empty replica kept a split's backup out, and the tasks were purged](bugs/empty-replica-kept-a-splits-backup-out.md)
+- [An old backup could not be restored where the host sets a collector](bugs/old-backup-and-the-hosts-collector.md)
+- [Every change hung after a promoted site got new machines](bugs/wait-hung-after-a-promoted-site-was-replaced.md)
+- [Fewer keepers deleted a lost site's last copies](bugs/fewer-keepers-deleted-the-last-copy.md)
 - [First nodes that were installed anew founded a second cluster](bugs/first-nodes-installed-anew.md)
+- [First nodes whose files were replaced without a reboot founded a second cluster](bugs/reinstall-without-a-reboot-founded-again.md)
+- [Following `gap` repeated work, dropped changes and doubled a reply](bugs/following-gap-repeated-or-dropped-work.md)
 - [Groups that were restored late waited without saying what helps](bugs/late-restore-lost-the-directory.md)
 - [Hosts that restored with different releases got different replicas](bugs/restore-by-two-releases.md)
 - [Importing a second owner's tasks changed their locks](bugs/set-aside-names-were-cleaned.md)
 - [No backup could be made while a site is away](bugs/backup-while-a-site-is-away.md)
+- [Old disks formed a view that looked ready and refused every request](bugs/old-disks-formed-a-view-that-refused-all.md)
 - [Putting back an outranked copy needed the consent to lose every task](bugs/putting-back-asked-to-lose-everything.md)
+- [Restoring a lost host took its guest back to the backup](bugs/restoring-a-host-took-its-guest-back.md)
+- [The directory could have two histories in one era](bugs/directory-shared-an-era.md)
 - [Tokens after a restore](bugs/tokens-after-a-restore.md)
 - [Two nodes that were replaced at their own addresses left groups beyond recovery](bugs/replaced-in-place-beyond-recovery.md)
 - [Two recoveries from one map give out the same numbers](bugs/second-recovery-from-one-map.md)
 - [Two restores of a backup that was dated ahead shared their tokens](bugs/backup-dated-ahead.md)
+- [Undoing a false alarm dropped what the host had confirmed](bugs/an-undoing-dropped-the-hosts-enqueues.md)
 - [`backup` failed behind a balancer that spreads connections](bugs/backup-through-a-balancer.md)
 - [`cluster.map` was stale or unused, and a recovery emptied intact groups](bugs/added-nodes-without-a-map.md)
+- [`gap --export` left an earlier export's file, and wrote files that all could read](bugs/gap-export-was-readable-and-left-old-files.md)
+- [`gap` could not export tasks whose events had expired](bugs/gap-could-not-export-tasks-without-events.md)
+- [`gap` exited with 0 and omitted a group that a split had made](bugs/gap-omitted-a-group-that-a-split-had-made.md)
 - [`import` refused a second owner's blocked tasks](bugs/set-aside-steps-out-of-order.md)
 - [`recover --yes` needed no consent just after an interrupted recovery of the directory](bugs/consent-skipped-before-the-first-map.md)
 - [`recover` did not find a last copy that was only set aside](bugs/recover-missed-a-copy-that-was-set-aside.md)
+- [`recover` said to cancel finished steps](bugs/recover-said-to-cancel-finished-steps.md)
 - [`resume` undid a supervisor's pause](bugs/resume-undid-a-pause.md)
 - [`status` did not name the tasks that a replaced site had set aside](bugs/status-missed-a-replaced-site.md)
 
@@ -295,6 +337,7 @@ Start with [the flush](decisions/flush-and-primary-partition.md), [operation IDs
 - [A site stopped watching a node that had restarted](bugs/restarted-node-unwatched-by-a-site.md)
 - [A slow node told balancers that all was well](bugs/slow-node-kept-its-clients.md)
 - [A storm of dials when all nodes returned](bugs/storm-when-all-nodes-return.md)
+- [A word about one site's old nodes covered all sites](bugs/word-about-old-nodes-covered-other-sites.md)
 - [An asyncio `stop` did not wait in a task that a handler had started](bugs/stop-from-a-spawned-task.md)
 - [An edited `nodes` in `client.toml` was overwritten](bugs/edited-client-file-overwritten.md)
 - [An exception that could not be described kept its task for ever](bugs/exception-that-could-not-be-described.md)
@@ -341,6 +384,7 @@ Start with [the flush](decisions/flush-and-primary-partition.md), [operation IDs
 ### Feeds and searches
 
 - [A fast clock could still hide expired events from a new reader](bugs/fast-clock-hid-expired-events.md)
+- [A feed by prefix skipped a moved zone's last events before the move](bugs/feed-skipped-events-before-a-lost-split.md)
 - [A follower stayed at a cut-off node](bugs/follower-stayed-at-a-cut-off-node.md)
 - [A reader of hundreds of groups was sent past unread events](bugs/many-groups-over-two-restores.md)
 - [A reader that was away over two restores was told a wrong place](bugs/reader-away-over-two-restores.md)
@@ -381,6 +425,7 @@ Start with [the flush](decisions/flush-and-primary-partition.md), [operation IDs
 
 - [A bulk release damaged a lock, and a later claim halted every replica](bugs/released-task-left-its-lock-in-a-run.md)
 - [A count from before a tag was forgotten covered new tasks](bugs/arrivals-began-again.md)
+- [A purge reset a queue's settings only in the cache](bugs/purge-reset-only-in-the-cache.md)
 - [A queue's oldest wait left out outages and restores](bugs/oldest-wait-left-out-outages.md)
 - [A release behind a recall took a lease that ended later](bugs/release-behind-a-recall.md)
 - [A replica forgot in a restart that it needed repair](bugs/repair-forgotten-in-a-restart.md)
@@ -410,6 +455,7 @@ Start with [the flush](decisions/flush-and-primary-partition.md), [operation IDs
 - [A row that came alone into a mistyped queue was doubled](bugs/label-in-a-queue-left-out.md)
 - [A row whose mistyped queue came in a later run was doubled](bugs/label-missed-a-later-queue.md)
 - [A slip in the heading `after` or `tag` went into the payload](bugs/misspelt-after-and-tag.md)
+- [A step goes ahead if other work has the id of the row that it waits for](bugs/step-bound-to-a-conflicting-row.md)
 - [A stray quote under quoted headings swallowed rows](bugs/import-stray-quote-under-quoted-headings.md)
 - [An import of steps ended in a stack trace](bugs/import-of-steps-crashed.md)
 - [An import over a slow uplink never got a task in](bugs/import-on-a-slow-uplink.md)
@@ -426,6 +472,8 @@ Start with [the flush](decisions/flush-and-primary-partition.md), [operation IDs
 - [Some edits still doubled a labelled import](bugs/label-counts-its-tasks.md)
 - [Tables that an import misread](bugs/import-misreadings.md)
 - [Two imports of /dev/stdin refused each other](bugs/import-from-dev-stdin.md)
+- [`import` exited with 0 for rows that wait for a dead added step](bugs/import-overlooked-an-added-step.md)
+- [`import` took no lock, or a wrong one](bugs/import-missed-a-second-lock.md)
 
 ### Leases, sessions and time
 
@@ -435,6 +483,7 @@ Start with [the flush](decisions/flush-and-primary-partition.md), [operation IDs
 - [A deferral changed the order of a session's writes](bugs/deferral-reorders-a-session.md)
 - [A deferred holder loses its lease](bugs/deferred-holder-loses-its-lease.md)
 - [A flush lost seven seconds, and a copy outlived its 504](bugs/late-word-hid-an-outage-from-copies.md)
+- [A holder lost its task at a node that had long been cut off](bugs/long-silent-node-ceased-to-count.md)
 - [A holder that a full disk refused lost its task](bugs/refused-holder-loses-its-lease.md)
 - [A lease ended in an outage, without its grace](bugs/lease-ends-in-an-outage.md)
 - [A line end behind a waiting claim held up all requeues](bugs/line-end-held-requeues.md)
@@ -442,6 +491,7 @@ Start with [the flush](decisions/flush-and-primary-partition.md), [operation IDs
 - [A move made other zones' requeues 15 s late](bugs/former-neighbour-taken-for-silent.md)
 - [A node that woke to a long backlog applied requests that had been given up](bugs/backlog-after-a-pause.md)
 - [A read behind a waiting claim held up all requeues](bugs/pipelined-read-held-requeues.md)
+- [A recovery or promotion prolonged the retry window by the whole outage](bugs/new-era-prolonged-the-retry-window.md)
 - [A refused holder stopped other zones' requeues](bugs/refused-holder-stopped-other-zones.md)
 - [A replayed extension told a replaced robot that it could move](bugs/replaced-robot-extended.md)
 - [A restart set a quiet group's time back](bugs/quiet-time.md)
@@ -469,6 +519,7 @@ Start with [the flush](decisions/flush-and-primary-partition.md), [operation IDs
 - [Waiting for merges cost robots their tasks](bugs/leases-waited-for-merges.md)
 - [Wall clocks that jump while every replica is down](bugs/clocks-that-jump-in-an-outage.md)
 - [Wall clocks that jumped while nodes waited erased results](bugs/clocks-jumped-while-nodes-waited.md)
+- [With `requeue_grace_ms`, a resume requeued held tasks at once](bugs/resume-requeued-a-held-task-at-once.md)
 - [Wrong wall clocks outvoted replicas that had kept running](bugs/wall-clocks-outvoted-survivors.md)
 
 ### Moves
@@ -516,12 +567,14 @@ Start with [the flush](decisions/flush-and-primary-partition.md), [operation IDs
 - [RocksDB's own faults were taken for damage](bugs/fault-taken-for-damage.md)
 - [Seeds in which a group waits after many wrong data paths](bugs/seeds-on-many-wrong-paths.md)
 - [Start-up misjudged a sound log, and spoiled a store that it set aside](bugs/sound-data-judged-badly.md)
+- [Two images undid confirmed work, though the third node knew better](bugs/two-images-undid-confirmed-work.md)
 
 ### Overload and memory
 
 - [A burst of batches held up every other client of the node](bugs/burst-of-batches.md)
 - [A flood of batches starved the other clients of its zone](bugs/flood-starved-its-own-zone.md)
 - [A repeated id hurries merges](bugs/repeated-id-hurries-merges.md)
+- [Claims that waited at one node filled the heaps of the others](bugs/waiting-claims-filled-other-heaps.md)
 - [Entries that fill the heap](bugs/entries-that-fill-the-heap.md)
 - [Memory that no share counted](bugs/uncounted-memory.md)
 - [One zone or stopped group used up what all share](bugs/budgets-that-zones-share.md)
@@ -560,6 +613,7 @@ Start with [the flush](decisions/flush-and-primary-partition.md), [operation IDs
 - [A running recall was said not to have happened](bugs/running-operation-called-undecided.md)
 - [A search believed a node that was cut off](bugs/search-beside-a-cut-off-node.md)
 - [A search misses a held task](bugs/search-misses-a-held-task.md)
+- [An enqueue without a session was refused for good, and then applied](bugs/sessionless-refusal-taken-for-final.md)
 - [Edges of the HTTP port](bugs/http-edges.md)
 - [Payloads compared inexactly](bugs/payloads-compared-inexactly.md)
 - [The HTTP recipe handed over a task that another robot held](bugs/recipe-timed-only-the-headers.md)
@@ -568,6 +622,7 @@ Start with [the flush](decisions/flush-and-primary-partition.md), [operation IDs
 
 - [A call went on after `orTimeout`](bugs/java-timed-out-future-goes-on.md)
 - [A claim on a slow downlink took many times as long as its answer needs](bugs/claim-on-a-slow-downlink.md)
+- [A fleet's redials slowed the failover](bugs/redials-slowed-the-failover.md)
 - [A hedged copy's late answer passed for the check](bugs/java-second-late-answer.md)
 - [A late `held_by` said that a busy robot held nothing](bugs/late-list-of-held-tasks.md)
 - [A late answer told a robot that it held a task](bugs/java-late-answers.md)
@@ -596,6 +651,7 @@ Start with [the flush](decisions/flush-and-primary-partition.md), [operation IDs
 - [A Ctrl-C could leave a Python session locked](bugs/python-ctrl-c-kept-the-turn.md)
 - [A call under way made the Python client forget to prefer its zone's replicas](bugs/python-call-undid-its-zones-replicas.md)
 - [A cluster id with a newline made Python retry for ever](bugs/python-cluster-id-with-a-newline.md)
+- [A signal during a fork stopped all of a Python program's calls with TLS](bugs/signal-during-a-fork.md)
 - [A signal handler could still hang the Python client](bugs/python-handler-and-shared-locks.md)
 - [A signal handler overtook an operation whose ID was being saved](bugs/python-handler-in-before-send.md)
 - [A signal handler that used a busy Python session deadlocked](bugs/python-signal-handler.md)
@@ -608,6 +664,7 @@ Start with [the flush](decisions/flush-and-primary-partition.md), [operation IDs
 - [Python and the recipe passed on tasks that had been taken away](bugs/python-late-answers.md)
 - [Python and the recipe said "not applied" behind a proxy](bugs/python-trusts-a-gateway.md)
 - [Python called the release of a ready task invalid](bugs/python-release-of-a-ready-task.md)
+- [Python gave a superseded session its successor's task](bugs/python-opening-listed-a-successors-task.md)
 - [Python refused good authorities, and `close` left a claim alive](bugs/python-trust-and-close.md)
 - [Python released a task that had changed since its read](bugs/python-released-a-changed-task.md)
 - [The Python client followed the map into another cluster](bugs/python-follows-the-map-elsewhere.md)
@@ -615,6 +672,11 @@ Start with [the flush](decisions/flush-and-primary-partition.md), [operation IDs
 - [The Python client stayed on a useless connection](bugs/python-sticks-to-a-connection.md)
 - [The Python example robot repeated a task](bugs/python-robot-repeats-a-task.md)
 - [With TLS, a child of `fork` can hang in its first call](bugs/fork-during-a-handshake.md)
+
+### The cluster
+
+- [A client went back to a promoted site's old side](bugs/client-went-back-to-the-old-side.md)
+- [Clients never followed their site, in five ways](bugs/clients-never-followed-their-site.md)
 
 ### The dashboard and alerts
 
@@ -642,17 +704,26 @@ Start with [the flush](decisions/flush-and-primary-partition.md), [operation IDs
 - [A node behind a slow link took a revoked token](bugs/revoked-token-behind-a-slow-link.md)
 - [A node that was added during a change of the authority could not join](bugs/added-node-trusted-one-authority.md)
 - [A node took a revoked token while its neighbour was still getting the map](bugs/revoked-token-behind-a-stale-neighbour.md)
+- [A removed node's key went on reading and writing](bugs/removed-node-kept-its-links.md)
+- [A restore revived revoked tokens, if the signing key was kept](bugs/restore-revived-revoked-tokens.md)
+- [A revoked admin discarded a fenced site, and could recover a group](bugs/revoked-admin-at-a-cut-off-node.md)
 - [A revoked admin read on in a backup](bugs/backup-outlived-its-token.md)
 - [A revoked token worked after a recovery](bugs/returning-node-kept-a-revocation.md)
 - [A signing key in PKCS #1 was refused](bugs/signing-key-in-pkcs-1.md)
+- [A site's token worked at a site that was added within it](bugs/site-token-at-an-inner-site.md)
+- [A site's token wrote into another site's quarantine, and saw other zones' names](bugs/resume-in-another-sites-group.md)
 - [A slow newcomer lost its seat before far older strangers](bugs/sheltered-connection-went-first.md)
 - [A starting node waited without end for a map that no running node had](bugs/wait-for-a-map-that-nobody-has.md)
+- [A worker's lock and a node's state were open to other users](bugs/files-open-to-other-users.md)
 - [After 100,000 revocations no more can be made](bugs/limit-of-revocations.md)
+- [An odd token, manifest or name was not answered in plain words](bugs/odd-tokens-manifests-and-names.md)
 - [An upgraded node passed a limited token's claim to a node of 0.3.0](bugs/limited-claim-passed-to-an-old-node.md)
+- [Any certificate of the firm's authority could replace the map](bugs/another-hosts-certificate-changed-the-map.md)
 - [At level 1, a slow group never served a limited token's claim by id](bugs/limited-claims-in-a-slow-group.md)
 - [Hosts that were installed again took revoked tokens](bugs/reinstalled-hosts-forget-revocations.md)
 - [On a nearly full node, a herd's newcomers evicted each other](bugs/newcomers-evicted-each-other.md)
 - [One node that refused the token stopped `status` and `can-stop`](bugs/one-node-refused-the-token.md)
+- [One token's connections kept every other client out](bugs/one-token-took-every-connection.md)
 - [Revoked tokens that still worked](bugs/revoked-tokens.md)
 - [The list of revocations stays full after the signing key is replaced](bugs/full-list-of-revocations.md)
 - [Two nodes that had missed a revocation vouched for each other](bugs/stale-nodes-vouched-for-each-other.md)
@@ -669,14 +740,18 @@ Start with [the flush](decisions/flush-and-primary-partition.md), [operation IDs
 - [A Python worker with 300 handlers let every lease lapse](bugs/renewals-in-single-file.md)
 - [A Python worker with a timeout stopped asking, and lost its task](bugs/timed-out-holder-stopped-asking.md)
 - [A Worker in a crash loop made its task's lease grow without end](bugs/crash-loop-lengthened-a-lease.md)
+- [A Worker that had restarted dropped its result after a recovery](bugs/restarted-worker-dropped-a-result.md)
+- [A Worker that was revoked while its site was lost was never told](bugs/revoked-worker-at-a-lost-site.md)
 - [A Worker that woke after a day ended its successor](bugs/sleeping-worker-ends-its-successor.md)
 - [A Worker's renewals waited behind its completion's claim](bugs/renewals-waited-behind-next.md)
 - [A bad result during a failover ended a Java worker](bugs/bad-result-ended-a-java-worker.md)
 - [A busy Worker still held a recovered task unawares](bugs/busy-worker-held-a-task-unawares.md)
+- [A connected Worker drove through a quarantine](bugs/worker-drove-through-a-quarantine.md)
 - [A handler that was cancelled by other code ran without limit](bugs/stop-that-nobody-ordered.md)
 - [A handler's thread drove on beside the task's next run](bugs/ended-run-passed-its-checks.md)
 - [A killed Worker whose handler had a process pool still took a task](bugs/dead-workers-child-took-a-task.md)
 - [A long exception stalled a Worker on a full disk](bugs/long-reason-stalled-a-worker.md)
+- [A restarted Worker drove beside its predecessor's child](bugs/successor-beside-a-child.md)
 - [A stop suspended a Worker's renewals and reports](bugs/stop-suspended-renewals.md)
 - [A stopped worker ended its successor, or waited for itself](bugs/stopped-worker-went-on.md)
 - [A successor drove beside a worker that was cut off](bugs/successor-beside-a-cut-off-worker.md)
@@ -695,3 +770,4 @@ Start with [the flush](decisions/flush-and-primary-partition.md), [operation IDs
 - [One expired report held up a Worker's others](bugs/checking-worker-sent-no-reports.md)
 - [Refused reports starved a large Worker's renewals](bugs/refused-reports-starved-renewals.md)
 - [Renewals waited behind a completion that a full disk refused](bugs/renewals-behind-a-refused-report.md)
+- [The asyncio Worker gave a task back in mid-move](bugs/aio-worker-gave-back-a-moving-task.md)

@@ -66,7 +66,9 @@ final class DialPace {
   boolean allowsAnother(List<Link> replicas, List<Link> open) {
     // Seeds do not count, since any number of them may be frozen while the group serves.
     long handshakes =
-        replicas.stream().filter(it -> it.isOpen() && !it.isUnreachable() && !it.isEstablished()).count();
+        replicas.stream()
+            .filter(it -> it.isOpen() && !it.isUnreachable() && !it.isEstablished())
+            .count();
     if (replicas.size() > MOST_HANDSHAKES
         && handshakes >= Math.max(MOST_HANDSHAKES, replicas.size() / 2 + 1)) {
       return false;
