@@ -26,4 +26,4 @@ A promotion from a surviving replica takes the same path. The assumption is gone
 
 ## Still open
 
-An undoing of a promotion goes on from fenced replicas, which have applied their tails so that `gap` can list them. That is right with a majority of the old disks. With only the disk of a sequencer that was cut off from its own site, it has this bug. That is by reading, and was not run.
+An undoing of a promotion had [the same bug](undoing-applied-an-aborted-operation.md), and still has it if the host is lost too.

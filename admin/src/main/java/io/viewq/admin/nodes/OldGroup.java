@@ -213,7 +213,7 @@ public final class OldGroup {
     if (source == null) {
       return;
     }
-    long surePosition = replicas.values().stream().mapToLong(Page::surePosition).max().orElse(0);
+    long surePosition = surePosition();
     long from = 0;
     do {
       Page page = fetch(source, new Question(old.group(), old.keptTo(), from));
@@ -237,6 +237,28 @@ public final class OldGroup {
     if (splits().isPresent()) {
       readQueues(source, reader);
     }
+  }
+
+  private long surePosition() {
+    return replicas.values().stream().mapToLong(Page::surePosition).max().orElse(0);
+  }
+
+  public int group() {
+    return old.group();
+  }
+
+  /**
+   * Whether the old disks that were read, and go to that position, are too few to stand for the old
+   * side: they lack what the promotion has kept, or end in what the others may have aborted.
+   */
+  public boolean cannotVouchFor(long position) {
+    return !replicas.isEmpty() && isMajorityUnread() && (position < old.keptTo() || position > surePosition());
+  }
+
+  private boolean isMajorityUnread() {
+    // One that has kept its seat may have left out what only it and an unread one had.
+    int unread = asked.size() == replicas.size() ? 0 : old.nodes().size() - replicas.size();
+    return Majority.spare(unread, rosterSize) >= 0;
   }
 
   private boolean readsTasks() {
@@ -345,9 +367,7 @@ public final class OldGroup {
             problems.entrySet().stream()
                 .map(it -> "%s: %s".formatted(it.getKey(), it.getValue()))
                 .toList());
-    // One that has kept its seat may have left out what only it and an unread one had.
-    int unread = asked.size() == replicas.size() ? 0 : old.nodes().size() - replicas.size();
-    if (Majority.spare(unread, rosterSize) >= 0) {
+    if (isMajorityUnread()) {
       return Optional.of(
           (replicas.isEmpty() ? "no old disk was read" : "a majority of the old disks was not read")
               + (silent.isEmpty() ? ", since their data is gone" : " (" + silent + ")"));

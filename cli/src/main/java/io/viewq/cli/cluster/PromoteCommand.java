@@ -83,6 +83,7 @@ final class PromoteCommand extends DirectoryCommand {
       return;
     }
     plan.requirePossible(mayStartEmpty);
+    requireSoundOldDisks(plan);
     requireNoWorkGivenUp(plan);
     if (dryRun) {
       output.print(
@@ -98,6 +99,21 @@ final class PromoteCommand extends DirectoryCommand {
     loss.accept(site, plan.risk(mayStartEmpty), plan.health(), directory, output.progress());
     requireNoWorkGivenUp(plan); // Producers went on while the operator was asked.
     carryOut(plan, directory);
+  }
+
+  private void requireSoundOldDisks(PromotionPlan plan) throws InterruptedException {
+    if (plan.serving().isEmpty()) {
+      return;
+    }
+    try (Nodes nodes = Nodes.of(reached)) {
+      List<Integer> groups = plan.groupsWithDoubtfulDisks(nodes);
+      if (!groups.isEmpty()) {
+        throw new CommandException(
+            ExitCode.REFUSED,
+            "most old disks of groups %s are missing, and the others lack confirmed operations, or end in some that may have been reported as aborted. So nothing was changed. Start the other old nodes with their data. Or go on where %s serves, bring the rest over with 'viewq standby gap %2$s', and go home with 'viewq standby discard' and 'viewq standby switch'"
+                .formatted(Terminal.ranges(groups), site));
+      }
+    }
   }
 
   private void requireNoWorkGivenUp(PromotionPlan plan) {

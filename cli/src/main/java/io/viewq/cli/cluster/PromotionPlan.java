@@ -14,6 +14,7 @@ import io.viewq.admin.nodes.Health;
 import io.viewq.admin.nodes.HeldCopies;
 import io.viewq.admin.nodes.HeldCopies.Held;
 import io.viewq.admin.nodes.Nodes;
+import io.viewq.admin.nodes.OldGroup;
 import io.viewq.admin.nodes.ReseatedGroups;
 import io.viewq.admin.text.Terminal;
 import io.viewq.cli.text.Table;
@@ -167,6 +168,22 @@ record PromotionPlan(
     List<Integer> reseated = SiteLoss.reseatedGroups(before, after);
     return health.groups().stream()
         .filter(it -> it.serves() && reseated.contains(it.group()))
+        .toList();
+  }
+
+  /**
+   * Returns those of the {@link #serving} groups for which an undoing would take a disk that {@linkplain
+   * OldGroup#cannotVouchFor cannot stand for the old side}. A fenced replica has applied its whole log, and cannot leave its tail out.
+   */
+  List<Integer> groupsWithDoubtfulDisks(Nodes nodes) throws InterruptedException {
+    List<Integer> serving = serving().stream().map(Health.Group::group).toList();
+    return OldGroup.allOf(KeptPositions.fencesIn(before, change.site()), before, nodes).stream()
+        .filter(old -> serving.contains(old.group()))
+        .filter(
+            old ->
+                copies.seatedIn(after, old.group()).stream()
+                    .anyMatch(it -> old.cannotVouchFor(it.position())))
+        .map(OldGroup::group)
         .toList();
   }
 
