@@ -26,7 +26,8 @@ import tools.jackson.databind.JsonNode;
 @Timeout(180)
 class UndoFromOneDiskTest extends InProcessClusterScenario {
   private static final String UNDO = "standby promote wh01 --to=wh01 --yes --force";
-  private static final String ENQUEUE = "{\"queue\": \"pick\", \"tasks\": [{\"id\": \"%s\", \"payload\": 1}]}";
+  private static final String ENQUEUE =
+      "{\"queue\": \"pick\", \"tasks\": [{\"id\": \"%s\", \"payload\": 1}]}";
 
   @Test
   void neitherAStaleDiskNorADoubtfulTailIsTakenAndTheSiteGoesHomeByASwitch() throws Exception {
@@ -89,7 +90,8 @@ class UndoFromOneDiskTest extends InProcessClusterScenario {
 
   private String enqueueUntilRefused(int node, AtomicInteger acknowledged) throws Exception {
     while (true) {
-      JsonNode answer = cluster.post(node, "/v1/zones/wh01-a/enqueue", ENQUEUE.formatted(UUID.randomUUID()));
+      JsonNode answer =
+          cluster.post(node, "/v1/zones/wh01-a/enqueue", ENQUEUE.formatted(UUID.randomUUID()));
       if (answer.has("error")) {
         return answer.at("/error/code").asString();
       }

@@ -55,6 +55,15 @@ public interface NodeDisk {
       int group, OutrankedCopies.Filler state, List<byte[]> undelivered);
 
   /**
+   * Like {@link #setAside}, but may take as much of the reserve as a state transfer. The group may
+   * be waiting for this replica, and none of its tasks can be worked off until it serves.
+   */
+  default CompletableFuture<String> setReplicaAside(
+      int group, OutrankedCopies.Filler state, List<byte[]> undelivered) {
+    return setAside(group, state, undelivered);
+  }
+
+  /**
    * Returns the latest {@linkplain io.viewq.group.Split#isBackup backup} of each group that has
    * been set aside here.
    */

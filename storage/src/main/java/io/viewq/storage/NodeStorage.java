@@ -121,10 +121,7 @@ public final class NodeStorage implements NodeDisk, AutoCloseable {
         .ifPresent(home -> threads.start("mark-copy", 1).execute(() -> marks.keepCopied(home)));
     space = own(new SpaceWatch(disk, directory.log(), state.stores(), headroom));
     threads.start("space-watch", 1).execute(space::run);
-    outranked =
-        own(
-            new OutrankedCopies(
-                config, disk, clock, space::isNearItsReserve, threads.start("set-aside", 1)));
+    outranked = own(new OutrankedCopies(config, disk, clock, threads.start("set-aside", 1)));
   }
 
   /**
@@ -179,7 +176,17 @@ public final class NodeStorage implements NodeDisk, AutoCloseable {
   @Override
   public CompletableFuture<String> setAside(
       int group, OutrankedCopies.Filler state, List<byte[]> undelivered) {
-    return outranked.add(group, state, undelivered).thenApply(Path::toString);
+    return outranked
+        .add(group, state, undelivered, space::isNearItsReserve)
+        .thenApply(Path::toString);
+  }
+
+  @Override
+  public CompletableFuture<String> setReplicaAside(
+      int group, OutrankedCopies.Filler state, List<byte[]> undelivered) {
+    return outranked
+        .add(group, state, undelivered, () -> !space.hasRoomForSnapshot(0))
+        .thenApply(Path::toString);
   }
 
   @Override

@@ -59,23 +59,16 @@ public final class OutrankedCopies implements Closeable {
   private final StorageConfig config;
   private final RealDisk home;
   private final Clock clock;
-  private final BooleanSupplier isDiskLow;
   private final Executor thread;
 
   private final Set<Integer> groupsInPlace = new HashSet<>();
   private @Nullable String place;
   private volatile boolean isClosed;
 
-  OutrankedCopies(
-      StorageConfig config,
-      RealDisk home,
-      Clock clock,
-      BooleanSupplier isDiskLow,
-      Executor thread) {
+  OutrankedCopies(StorageConfig config, RealDisk home, Clock clock, Executor thread) {
     this.config = config;
     this.home = home;
     this.clock = clock;
-    this.isDiskLow = isDiskLow;
     this.thread = thread;
   }
 
@@ -83,9 +76,11 @@ public final class OutrankedCopies implements Closeable {
    * Makes a durable copy of a group, and returns where it is. It fails rather than fill the disk.
    *
    * @param undelivered the log's entries that follow the state
+   * @param lacksRoom whether the disk has got as full as this copy may make it
    */
-  public CompletableFuture<Path> add(int group, Filler state, List<byte[]> undelivered) {
-    return onThread(() -> copy(group, state, undelivered));
+  public CompletableFuture<Path> add(
+      int group, Filler state, List<byte[]> undelivered, BooleanSupplier lacksRoom) {
+    return onThread(() -> copy(group, state, undelivered, lacksRoom));
   }
 
   /** Gives a reader the latest of the group's {@link SetAsideBackups}, which stays where it is. */
@@ -128,8 +123,9 @@ public final class OutrankedCopies implements Closeable {
         thread);
   }
 
-  private Path copy(int group, Filler state, List<byte[]> undelivered) throws IOException {
-    if (isDiskLow.getAsBoolean()) {
+  private Path copy(int group, Filler state, List<byte[]> undelivered, BooleanSupplier lacksRoom)
+      throws IOException {
+    if (lacksRoom.getAsBoolean()) {
       throw new DiskFullException(SetAside.DIRECTORY);
     }
     if (place == null || !home.exists(place) || groupsInPlace.contains(group)) {
@@ -156,7 +152,7 @@ public final class OutrankedCopies implements Closeable {
                       host))
               .log();
       // Without ample room all goes straight to files, which a failure frees at once.
-      stores.stores().takeSnapshotsWhile(_ -> !isClosed && !isDiskLow.getAsBoolean(), () -> false);
+      stores.stores().takeSnapshotsWhile(_ -> !isClosed && !lacksRoom.getAsBoolean(), () -> false);
       Store store = stores.stores().store(group);
       state.fill(store);
       stores.stores().flush().join();

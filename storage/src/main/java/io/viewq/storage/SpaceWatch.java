@@ -188,7 +188,7 @@ public final class SpaceWatch implements DiskSpace, Closeable {
     return measure().roomBytes() - reserve.bytes();
   }
 
-  private boolean hasRoomForSnapshot(long receivedBytes) {
+  boolean hasRoomForSnapshot(long receivedBytes) {
     return roomBytes() > reserve.snapshotStopBytes(last.store().fileBytes() + receivedBytes);
   }
 

@@ -451,6 +451,39 @@ class FullDiskTest {
   }
 
   private static final int INODES = 1_000;
+
+  /** Sets a group aside on a disk that is down to its reserve. Fails by throwing. */
+  static final class Recovering {
+    private Recovering() {}
+
+    public static void main(String[] args) throws Exception {
+      Path data = Path.of(args[0], "data");
+      try (RealNode node = new RealNode(data, new Owner(args[1], new NodeId(1)))) {
+        OutrankedCopies.Filler state =
+            it ->
+                it.write(
+                    RealNode.checkpointAt(1),
+                    rows -> rows.put(Table.ROWS, new byte[1], new byte[1]));
+        leaveFree(node, Path.of(args[0], "ballast"), DISK_BYTES / 5);
+        assertThatThrownBy(node.storage.setAside(0, state, List.of())::join)
+            .hasRootCauseInstanceOf(DiskFullException.class);
+        assertThat(Path.of(node.storage.setReplicaAside(0, state, List.of()).join()))
+            .isNotEmptyDirectory();
+
+        leaveFree(node, Path.of(args[0], "more"), DISK_BYTES / 128);
+        assertThatThrownBy(node.storage.setReplicaAside(1, state, List.of())::join)
+            .hasRootCauseInstanceOf(DiskFullException.class);
+      }
+    }
+
+    private static void leaveFree(RealNode node, Path ballast, int bytes) throws Exception {
+      Files.write(
+          ballast,
+          new byte[(int) Files.getFileStore(ballast.getParent()).getUsableSpace() - bytes]);
+      node.runUntil(() -> node.storage.freeBytes() <= bytes && node.storage.isDiskLow());
+    }
+  }
+
   private static final int DISK_BYTES = 64 << 20;
 
   private final Owner owner = new Owner("test-" + UUID.randomUUID(), new NodeId(1));
@@ -475,6 +508,11 @@ class FullDiskTest {
   @Test
   void theRoomForFinishingTasksIsKeptFromNewTasksAndLargeResults() throws Exception {
     runOnSmallDisk(Promised.class);
+  }
+
+  @Test
+  void aReplicaIsSetAsideInTheReserveButNotInTheLastOfIt() throws Exception {
+    runOnSmallDisk(Recovering.class);
   }
 
   @Test

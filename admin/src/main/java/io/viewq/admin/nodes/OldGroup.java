@@ -252,7 +252,9 @@ public final class OldGroup {
    * side: they lack what the promotion has kept, or end in what the others may have aborted.
    */
   public boolean cannotVouchFor(long position) {
-    return !replicas.isEmpty() && isMajorityUnread() && (position < old.keptTo() || position > surePosition());
+    return !replicas.isEmpty()
+        && isMajorityUnread()
+        && (position < old.keptTo() || position > surePosition());
   }
 
   private boolean isMajorityUnread() {

@@ -6,6 +6,7 @@ import static java.util.stream.Collectors.toList;
 import io.viewq.admin.CommandException;
 import io.viewq.admin.ExitCode;
 import io.viewq.admin.nodes.RecoveryPlan.Step;
+import io.viewq.admin.text.Terminal;
 import io.viewq.group.NodeId;
 import io.viewq.protocol.wire.NodeAddress;
 import java.io.PrintWriter;
@@ -28,6 +29,8 @@ public final class Recovery {
   private static final Duration REPORT_INTERVAL = Duration.ofSeconds(30);
   private static final Duration PATIENCE = Duration.ofSeconds(10);
   private static final Duration HAND_OVER_PATIENCE = Duration.ofSeconds(30);
+
+  private static final int MOST_OBSTACLES = 20;
 
   private final Nodes nodes;
   private final RecoveryPlan plan;
@@ -134,8 +137,20 @@ public final class Recovery {
         reportedAt = System.nanoTime();
         out.println(
             "Still copying " + plan.describe(pending.stream().map(Step::group).toList()) + ".");
+        reportObstacles(health);
       }
     }
+  }
+
+  /** A node with a full disk goes on trying, and only its reason tells that from a long copy. */
+  private void reportObstacles(Health health) {
+    health.waiting().stream()
+        .filter(group -> pending.stream().anyMatch(step -> step.group() == group.group()))
+        .flatMap(group -> group.notReady().stream())
+        .map(it -> "  " + it.node() + ": " + it.reason())
+        .distinct()
+        .limit(MOST_OBSTACLES)
+        .forEach(line -> out.println(Terminal.escape(line)));
   }
 
   /**

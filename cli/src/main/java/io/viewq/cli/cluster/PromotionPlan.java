@@ -172,8 +172,9 @@ record PromotionPlan(
   }
 
   /**
-   * Returns those of the {@link #serving} groups for which an undoing would take a disk that {@linkplain
-   * OldGroup#cannotVouchFor cannot stand for the old side}. A fenced replica has applied its whole log, and cannot leave its tail out.
+   * Returns those of the {@link #serving} groups for which an undoing would take a disk that
+   * {@linkplain OldGroup#cannotVouchFor cannot stand for the old side}. A fenced replica has
+   * applied its whole log, and cannot leave its tail out.
    */
   List<Integer> groupsWithDoubtfulDisks(Nodes nodes) throws InterruptedException {
     List<Integer> serving = serving().stream().map(Health.Group::group).toList();

@@ -112,7 +112,10 @@ final class StatusReporter {
       return stoppedFor;
     }
     if (local.outranked().awaitsCopy()) {
-      return "its history, which a recovery has outranked, to be set aside";
+      return "its history, which a recovery has outranked, to be set aside"
+          + (local.outranked().hasFailedLately()
+              ? ". The copy has failed: make room on this node's disk, or see its log"
+              : "");
     }
     if (phase.loss() != null) {
       return search.waitingFor();

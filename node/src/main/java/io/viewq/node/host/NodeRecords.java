@@ -75,7 +75,7 @@ record NodeRecords(HostContext node, int group) implements HostRecords {
           }
         };
     return node.storage()
-        .setAside(group, listing, entries)
+        .setReplicaAside(group, listing, entries)
         .whenComplete(this::report)
         .thenAccept(_ -> {});
   }
@@ -83,7 +83,7 @@ record NodeRecords(HostContext node, int group) implements HostRecords {
   private CompletableFuture<Void> copyAside(
       Snapshot state, List<byte[]> undelivered, BiConsumer<String, Throwable> report) {
     return node.storage()
-        .setAside(group, store -> copy(state, store), undelivered)
+        .setReplicaAside(group, store -> copy(state, store), undelivered)
         .whenComplete(report)
         .thenAccept(_ -> {});
   }

@@ -70,7 +70,7 @@ final class DoubtfulTailScenariosTest extends DeviceStory {
     assertThat(story.node(B).recover(0, Consent.TO_NEWEST_LOG)).isTrue();
     story.runFor(ofSeconds(5));
     assertThat(story.sequencer()).isEmpty();
-    assertThat(story.node(B).status(0).waitingFor()).contains("set aside");
+    assertThat(story.node(B).status(0).waitingFor()).contains("set aside", "make room");
 
     story.node(B).allowSettingAside(true);
     story.runUntil("B serves", () -> story.isReady(B));
