@@ -81,29 +81,13 @@ class SiteTokensTest extends InProcessClusterScenario {
     serve(2, shape);
     List<String> zones = List.of("wh01", "wh01-dock", "wh011");
     zones.forEach(cluster::enqueue);
-    Path backup = scratch.resolve("backup");
-    succeed(cluster.viewq("backup " + backup));
-    cluster.close();
-    cluster = new InProcessCluster(scratch.resolve("restored"));
-    cluster.init(
-        2, Stream.concat(Stream.of(shape), Stream.of("--for-restore")).toArray(String[]::new));
-    for (int node : List.of(1, 2)) {
-      succeed(run("restore", backup.toString(), cluster.home(node).toString()));
-    }
-    cluster.start(1, 2);
-    cluster.awaitReady();
+    restoreInto(shape);
     Path local = scratch.resolve("local.token");
     succeed(token("--role=supervisor --site=wh01 --out=" + local));
 
     succeed(cluster.viewq("resume --token-file=" + local));
 
-    assertThat(zones)
-        .map(
-            zone ->
-                cluster
-                    .get(1, "/v1/zones/" + zone + "/queues/pick")
-                    .path("quarantined")
-                    .asBoolean(false))
+    assertThat(zones).map(this::isQuarantined)
         .containsExactly(false, false, true);
 
     JsonNode others = cluster.get(1, "/v1/quarantines?zone_prefix=wh011-").at("/quarantines/0");
@@ -150,10 +134,7 @@ class SiteTokensTest extends InProcessClusterScenario {
     String earlier = succeed(token("--role=supervisor --site=wh01")).out();
     String cursor = Json.MAPPER.readTree(get(1, "/v1/events", earlier)).required("next").asString();
 
-    succeed(cluster.viewq("cluster add " + cluster.address(2) + " --site=wh01-annex"));
-    cluster.install(2, cluster.files());
-    cluster.start(2);
-    succeed(cluster.viewq("cluster wait"));
+    addAnnex();
     List.of("wh01-annex", "wh01-annex-dock", "wh01-annex-kept", "wh01-dock")
         .forEach(cluster::enqueue);
 
@@ -172,6 +153,56 @@ class SiteTokensTest extends InProcessClusterScenario {
     }
     String inner = succeed(token("--role=device --site=wh01-annex")).out();
     assertThat(statusIn("wh01-annex-dock", inner)).isEqualTo(200);
+  }
+
+  @Test
+  void aSitesSupervisorLetsOutNoZoneOfASiteWithinIt() throws Exception {
+    serve(1, "--sites=wh01", "--replicas=1", "--groups=1", "--site-groups=1");
+    List.of("wh01-dock", "wh01-annex-kept").forEach(cluster::enqueue);
+    addAnnex();
+    restoreInto("--sites=wh01,wh01-annex", "--replicas=1", "--groups=1", "--site-groups=1");
+    Path local = scratch.resolve("local.token");
+    succeed(token("--role=supervisor --site=wh01 --out=" + local));
+
+    Outcome wholeSite = cluster.viewq("resume --token-file=" + local);
+
+    assertThat(wholeSite.exitCode()).isEqualTo(ExitCode.DENIED.number());
+    assertThat(wholeSite.err()).contains("Resume each zone by its name");
+    succeed(cluster.viewq("resume wh01-dock --token-file=" + local));
+    assertThat(List.of("wh01-dock", "wh01-annex-kept"))
+        .map(this::isQuarantined)
+        .containsExactly(false, true);
+    succeed(cluster.viewq("resume"));
+    assertThat(isQuarantined("wh01-annex-kept")).isFalse();
+  }
+
+  private void addAnnex() throws Exception {
+    succeed(cluster.viewq("cluster add " + cluster.address(2) + " --site=wh01-annex"));
+    cluster.install(2, cluster.files());
+    cluster.start(2);
+    succeed(cluster.viewq("cluster wait"));
+  }
+
+  /** Replaces the cluster by one of two nodes that has its backup. */
+  private void restoreInto(String... shape) throws Exception {
+    Path backup = scratch.resolve("backup");
+    succeed(cluster.viewq("backup " + backup));
+    cluster.close();
+    cluster = new InProcessCluster(scratch.resolve("restored"));
+    cluster.init(
+        2, Stream.concat(Stream.of(shape), Stream.of("--for-restore")).toArray(String[]::new));
+    for (int node : List.of(1, 2)) {
+      succeed(run("restore", backup.toString(), cluster.home(node).toString()));
+    }
+    cluster.start(1, 2);
+    cluster.awaitReady();
+  }
+
+  private boolean isQuarantined(String zone) throws Exception {
+    return cluster
+        .get(1, "/v1/zones/" + zone + "/queues/pick")
+        .path("quarantined")
+        .asBoolean(false);
   }
 
   @Test

@@ -71,6 +71,11 @@ final class NodeBackend implements Backend {
           ErrorCode.INVALID_REQUEST,
           "This node knows no such `group` for those zones. Give one that GET /v1/quarantines lists.");
 
+  private static final Reply INNER_SITES_ZONE =
+      Replies.failure(
+          ErrorCode.FORBIDDEN,
+          "That would also let out a zone of a site within this token's, which has stayed in the same group. Resume each zone by its name, or use a token for both sites.");
+
   private final HostContext node;
   private final Host host;
   private final Router router;
@@ -160,6 +165,8 @@ final class NodeBackend implements Backend {
     Request request = valid.request();
     if (request.hasResume() && !mayConcernItsGroup(request.getResume())) {
       caller.reply(UNKNOWN_GROUP);
+    } else if (request.hasResume() && wouldLetOutAnInnerSitesZone(request.getResume())) {
+      caller.reply(INNER_SITES_ZONE);
     } else if (request.hasSearch()) {
       gatherings.admit(
           request, /* groups= */ 1, /* relayed= */ 1, caller, it -> search(request, it));
@@ -180,6 +187,15 @@ final class NodeBackend implements Backend {
   /** A token's limits narrow only the prefix, so it is this that keeps it out of other groups. */
   private boolean mayConcernItsGroup(Resume resume) {
     return router.zones().groupsWithPrefix(ZonePrefix.of(resume)).contains(resume.getGroup());
+  }
+
+  /** The group logs only the prefix, without the inner sites that the token leaves out. */
+  private boolean wouldLetOutAnInnerSitesZone(Resume resume) {
+    ZonePrefix allowed = ZonePrefix.of(resume);
+    ZonePrefix logged = allowed.without(List.of());
+    return router
+        .zones()
+        .keepsZone(resume.getGroup(), zone -> logged.covers(zone) && !allowed.covers(zone));
   }
 
   private static boolean isAboutQuarantine(Request request) {

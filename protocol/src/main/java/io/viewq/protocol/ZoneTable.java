@@ -16,6 +16,7 @@ import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -247,6 +248,11 @@ public final class ZoneTable {
    */
   public List<Integer> groupsWithPrefix(ZonePrefix prefix) {
     return groupsWithPrefix(prefix, zone -> rootOf(groupBeforeSplits(zone)));
+  }
+
+  /** Whether the group has a zone that stayed outside its site, and that passes the test. */
+  public boolean keepsZone(int group, Predicate<String> test) {
+    return namedZones.keySet().stream().anyMatch(zone -> test.test(zone) && groupOf(zone) == group);
   }
 
   /** A zone that moved before its site was added is named for a child, which lacks its past. */
