@@ -839,6 +839,7 @@ class ImportReadingTest extends CommandTest {
         "ARRAY[p1]",
         "c(p1)",
         "p1 + a7",
+        "P1 AND A7",
         "\"p1\na7\"",
         "\u200B[p1]",
         "p1、a7",
@@ -848,6 +849,18 @@ class ImportReadingTest extends CommandTest {
     for (String heading : List.of("lock", "locks")) {
       assertRefused(check("id,%s\no1,%s\n".formatted(heading, cell)), "may be one name or several");
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"[\\\"p1\\\", \\\"a7\\\"]", "{p1,a7}", "p1,a7"})
+  void norIsOneInTheLockOfAJsonLine(String lock) throws IOException {
+    String line = "{\"id\": \"o1\", \"payload\": 1, \"lock\": \"" + lock + "\"%s}\n";
+
+    assertRefused(check(line.formatted(""), "--format=jsonl"), "may be one name or several");
+    assertThat(check(line.formatted(""), "--format=jsonl", "--trust-names").out())
+        .contains("With a lock: 1");
+    assertThat(check(line.formatted(", \"literal\": true"), "--format=jsonl").out())
+        .contains("With a lock: 1");
   }
 
   @Test
@@ -877,6 +890,16 @@ class ImportReadingTest extends CommandTest {
 
     assertRefused(check(table, "--map=pallet=locks"), "looks like a second lock");
     assertThat(check(table, "--map=2=locks", "--map=3=locks").out()).contains("With a lock: 1");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"pallet1,pallet2", "Pallet,Pallet 2", "pallet,pallet.1"})
+  void norOneWhoseHeadingDiffersFromThatOnlyInANumber(String mapped, String other)
+      throws IOException {
+    String table = "id,%s,%s\no1,p1,p2\n".formatted(mapped, other);
+
+    assertRefused(check(table, "--map=2=lock"), "looks like a second lock");
+    assertThat(check(table, "--map=2=lock", "--keep=3").out()).contains("With a lock: 1");
   }
 
   @Test

@@ -274,8 +274,13 @@ final class Columns {
     return Stream.concat(Stream.ofNullable(taskFields.get(Field.LOCK)), lockColumns.stream())
         .anyMatch(
             lock ->
-                header.get(lock).equalsIgnoreCase(heading)
+                withoutNumber(header.get(lock)).equals(withoutNumber(heading))
                     || Field.resembledBy(heading).contains(Field.LOCK));
+  }
+
+  /** Pallet, Pallet 2 and pallet.1 head columns of one kind. A bare number says nothing of that. */
+  private static String withoutNumber(String heading) {
+    return Spelling.letters(heading).replaceFirst("(?<=\\D)\\d+$", "");
   }
 
   private void requireNamed(Field field, String byDefault) {

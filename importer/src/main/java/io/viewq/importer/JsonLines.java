@@ -15,10 +15,12 @@ import org.jspecify.annotations.Nullable;
 public final class JsonLines implements Source {
   private final BufferedReader text;
   private final boolean onlyPayloads;
+  private final LockCells lockCells;
   private final PassedOver passedOver = new PassedOver();
   private long line;
 
-  public JsonLines(BufferedReader text, boolean onlyPayloads) {
+  public JsonLines(BufferedReader text, boolean onlyPayloads, Values values) {
+    this.lockCells = new LockCells(values);
     this.text = text;
     this.onlyPayloads = onlyPayloads;
   }
@@ -55,6 +57,9 @@ public final class JsonLines implements Source {
           "It is not a JSON object. Remove it, or give --format csv or --format payloads.");
     }
     TaskLine given = TaskLine.read(json);
+    if (given.task().hasLock() && !given.isLiteral()) {
+      lockCells.checkInJsonLine(given.task().getLock());
+    }
     return new Parsed(
         given.zone(),
         given.queue(),

@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.regex.Pattern;
 
 /**
- * Reads a table's cells of {@code lock} and {@code locks}. A list that was taken for one name would
+ * Reads the cells of {@code lock} and {@code locks}, and a JSON line's {@code lock}. A list that was taken for one name would
  * lock nothing that other tasks need, so whatever may be a list must be a JSON array.
  */
 record LockCells(Values values) {
@@ -21,7 +21,7 @@ record LockCells(Values values) {
   private static final Pattern ENCLOSED =
       Pattern.compile("(?is)[\\[{].*|\\(.*\\)|<.*>|(array|list|set|frozenset|tuple|c) ?[\\[(<{].*");
 
-  private static final Pattern JOINED = Pattern.compile(" ([+&/]|and) ");
+  private static final Pattern JOINED = Pattern.compile("(?i) ([+&/]|and) ");
 
   /** A column that is named {@code locks} is more likely to join names than to hold such a one. */
   private static final Pattern LOOSELY_JOINED = Pattern.compile("[ +&]");
@@ -32,12 +32,23 @@ record LockCells(Values values) {
     if (JSON_ARRAY.matcher(seen).matches()) {
       throw invalid(
           "`lock` is the list %s, but takes one name. Give --map 'COLUMN=locks'.".formatted(cell));
-    } else if (!values.trustsNames() && mayBeList(seen) && !isSettled(cell, seen)) {
-      throw invalid(
-          "`lock` is '%s', which may be one name or several. Write a list as a JSON array, such as [\"a\", \"b\"], and give --map 'COLUMN=locks', %s"
-              .formatted(cell, Values.UNLESS_TRUSTED));
     }
+    requireOneName(cell, "and give --map 'COLUMN=locks'");
     return cell;
+  }
+
+  /** A line that was made from a table has that table's cell as a string, even if it is a list. */
+  void checkInJsonLine(String lock) throws InvalidRequestException {
+    requireOneName(lock, "in `locks`");
+  }
+
+  private void requireOneName(String lock, String whereListsGo) throws InvalidRequestException {
+    String seen = Spelling.visible(lock);
+    if (!values.trustsNames() && mayBeList(seen) && !isSettled(lock, seen)) {
+      throw invalid(
+          "`lock` is '%s', which may be one name or several. Write a list as a JSON array, such as [\"a\", \"b\"], %s, %s"
+              .formatted(lock, whereListsGo, Values.UNLESS_TRUSTED));
+    }
   }
 
   /**

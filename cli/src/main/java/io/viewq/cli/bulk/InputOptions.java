@@ -97,6 +97,6 @@ final class InputOptions {
       throw usage(
           "the options for delimiters, quotes, headers and columns are only for --format csv");
     }
-    return new JsonLines(text, /* onlyPayloads= */ chosen == Format.PAYLOADS);
+    return new JsonLines(text, /* onlyPayloads= */ chosen == Format.PAYLOADS, values);
   }
 }
