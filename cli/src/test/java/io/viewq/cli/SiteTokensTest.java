@@ -87,8 +87,7 @@ class SiteTokensTest extends InProcessClusterScenario {
 
     succeed(cluster.viewq("resume --token-file=" + local));
 
-    assertThat(zones).map(this::isQuarantined)
-        .containsExactly(false, false, true);
+    assertThat(zones).map(this::isQuarantined).containsExactly(false, false, true);
 
     JsonNode others = cluster.get(1, "/v1/quarantines?zone_prefix=wh011-").at("/quarantines/0");
     String resume =

@@ -8,8 +8,9 @@ import java.util.List;
 import java.util.regex.Pattern;
 
 /**
- * Reads the cells of {@code lock} and {@code locks}, and a JSON line's {@code lock}. A list that was taken for one name would
- * lock nothing that other tasks need, so whatever may be a list must be a JSON array.
+ * Reads the cells of {@code lock} and {@code locks}, and a JSON line's {@code lock}. A list that
+ * was taken for one name would lock nothing that other tasks need, so whatever may be a list must
+ * be a JSON array.
  */
 record LockCells(Values values) {
   static final Pattern JSON_ARRAY = Pattern.compile("(?s)\\s*\\[\\s*[\"\\]].*");
