@@ -3,6 +3,7 @@ package io.viewq.service;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.viewq.protocol.ZoneChoice;
+import io.viewq.protocol.testing.KnownIssue;
 import io.viewq.protocol.wire.Configure;
 import io.viewq.protocol.wire.Enqueue;
 import io.viewq.protocol.wire.ErrorCode;
@@ -11,12 +12,15 @@ import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
 import io.viewq.protocol.wire.Search;
 import io.viewq.protocol.wire.Sought;
+import io.viewq.protocol.wire.TaskState;
 import io.viewq.state.Device;
 import io.viewq.state.zones.SurrenderedCapacity;
 import io.viewq.state.zones.ZoneHandover;
 import io.viewq.state.zones.ZoneHandover.State;
 import io.viewq.state.zones.ZoneSet;
+import io.viewq.state.zones.ZoneSource;
 import io.viewq.state.zones.ZoneSplit;
+import java.lang.reflect.Method;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -212,6 +216,33 @@ class OwnedZonesTest extends GroupScenario {
     assertThat(directory.savedCapacities)
         .hasSize(group.nodes.size())
         .containsOnly(new SurrenderedCapacity(SITE, "aisle", 0));
+  }
+
+  @Test
+  @KnownIssue("no queue's settings are set aside, so an import gives a paused queue's tasks out")
+  void aPausedQueuesTasksAreSavedAsReadyAndItsPauseIsNot() {
+    group.recover();
+    group.pass(100);
+    Device clerk = open(SITE);
+    Request enqueue = in(SITE, clerk.enqueue("x"));
+    a.send(enqueue);
+    Request.Builder request = in(SITE, clerk.claim()).toBuilder();
+    String queue = enqueue.getWrite().getEnqueue().getQueue();
+    Configure.Builder pause = Configure.newBuilder().setQueue(queue).setPaused(true);
+    request.setWrite(request.getWrite().toBuilder().setConfigure(pause));
+    assertThat(a.send(request.build()).answer().hasFailure()).isFalse();
+    assertThat(a.send(in(SITE, clerk.claim())).taskIds()).isEmpty();
+
+    want(new ZoneHandover(5, State.MADE));
+
+    assertThat(directory.saved)
+        .extracting(task -> task.info().getState())
+        .containsOnly(TaskState.READY);
+    assertThat(ZoneSource.class.getMethods())
+        .extracting(Method::getName)
+        .filteredOn(name -> name.startsWith("save"))
+        .as("all that a group can set aside")
+        .containsOnly("saveTasks", "saveCapacities");
   }
 
   @Test

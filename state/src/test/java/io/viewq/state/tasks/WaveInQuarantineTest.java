@@ -1,0 +1,36 @@
+package io.viewq.state.tasks;
+
+import static io.viewq.state.tasks.TestBoard.claimOf;
+import static io.viewq.state.tasks.TestBoard.task;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.viewq.protocol.testing.KnownIssue;
+import io.viewq.protocol.wire.GetTag;
+import io.viewq.protocol.wire.TagInfo;
+import io.viewq.protocol.wire.TaskState;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class WaveInQuarantineTest {
+  private static final List<String> QUEUES = List.of("pick", "pack", "ship");
+  private static final int LEASE_MILLIS = 1_000;
+
+  private final TestBoard board = new TestBoard(60_000, 1 << 20);
+
+  @Test
+  @KnownIssue("a tag's counts leave the suspended leases out, and then go by the clock")
+  void aWaveCountsHeldTasksAsOverdue() {
+    for (String queue : QUEUES) {
+      board.enqueue(queue, task(queue).setTag("noon"));
+      board.apply(claimOf(queue).setLeaseMs(LEASE_MILLIS));
+    }
+    board.beginEra(1);
+
+    board.pass(2 * LEASE_MILLIS);
+
+    assertThat(QUEUES).map(board::state).containsOnly(TaskState.CLAIMED);
+    TagInfo wave = board.read(GetTag.newBuilder().setTag("noon")).getTag();
+    assertThat(wave.getClaimed()).isEqualTo(1);
+    assertThat(wave.getOverdue()).isEqualTo(2);
+  }
+}
