@@ -5,12 +5,14 @@ import static io.viewq.cli.InProcessCluster.await;
 import static io.viewq.cli.InProcessCluster.succeed;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 
 import io.viewq.admin.Directories;
 import io.viewq.admin.ExitCode;
 import io.viewq.admin.text.Json;
 import io.viewq.cli.CommandTest.Outcome;
 import io.viewq.cluster.topology.Fences;
+import io.viewq.cluster.topology.Standbys;
 import java.io.ByteArrayInputStream;
 import java.io.FilterInputStream;
 import java.io.IOException;
@@ -172,6 +174,30 @@ class PromoteTest extends InProcessClusterScenario {
     Outcome again = succeed(cluster.viewq("standby promote wh01 --yes --start-empty"));
 
     assertThat(again.out()).contains("Groups 4-5 begin EMPTY").containsPattern("4 +0 +unknown");
+  }
+
+  @Test
+  void aCopyThatPassesToItsHeirWhileTheOperatorIsAskedIsNotLost() throws Exception {
+    addStandby();
+    cluster.failures.allowRemovalOf(3);
+    succeed(cluster.viewq("cluster replace n3 " + cluster.address(4)));
+    cluster.install(4, cluster.files());
+    cluster.crash(2);
+    InputStream keyboard = System.in;
+    System.setIn(answerAfter(this::startHeirAndAwaitItsCopies));
+    try {
+      succeed(cluster.viewq("standby promote wh01"));
+    } finally {
+      System.setIn(keyboard);
+    }
+
+    assertThat(cluster.readyIn("wh01-a", 4)).isOne();
+  }
+
+  private void startHeirAndAwaitItsCopies() throws IOException {
+    cluster.start(4);
+    assertThatNoException()
+        .isThrownBy(() -> await(() -> Standbys.beingFilled(cluster.mapAt(1)).isEmpty()));
   }
 
   private void replaceKeepersDisk() throws IOException {

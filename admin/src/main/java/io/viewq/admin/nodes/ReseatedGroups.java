@@ -2,6 +2,8 @@ package io.viewq.admin.nodes;
 
 import io.viewq.admin.connect.Reached;
 import io.viewq.cluster.topology.Topology;
+import io.viewq.cluster.topology.TopologyJson;
+import io.viewq.group.NodeId;
 import java.io.PrintWriter;
 import java.time.Duration;
 import java.time.Instant;
@@ -15,13 +17,15 @@ import java.util.Map;
  * @param version that of a map which has the new seats
  * @param mayStartEmpty those that begin empty if no seat has anything. Others are then left out
  * @param holders by group, the nodes whose data the operator was shown. It is left out unless one
- *     of them takes part with its data
+ *     of them takes part with its data, or another node that has reached the position
+ * @param positions by group, how far that data went, if that is known
  */
 public record ReseatedGroups(
     List<Integer> groups,
     long version,
     List<Integer> mayStartEmpty,
-    Map<Integer, List<String>> holders) {
+    Map<Integer, List<String>> holders,
+    Map<Integer, Long> positions) {
   /** For the groups' new nodes to hear of them, and to make replicas of their copies. */
   private static final Duration PATIENCE = Duration.ofSeconds(30);
 
@@ -61,7 +65,10 @@ public record ReseatedGroups(
                 .toList();
         RecoveryPlan ready = plan.onlyFor(left.stream().filter(it -> isReady(plan, it)).toList());
         List<Integer> lacking =
-            ready.steps().stream().filter(this::lacksData).map(RecoveryPlan.Step::group).toList();
+            ready.steps().stream()
+                .filter(it -> lacksData(it) && !hasHeir(it, nodes))
+                .map(RecoveryPlan.Step::group)
+                .toList();
         RecoveryPlan due =
             ready.onlyFor(left.stream().filter(it -> !lacking.contains(it)).toList());
         withoutData = lacking;
@@ -83,6 +90,20 @@ public record ReseatedGroups(
     return !mayStartEmpty.contains(step.group())
         && step.sources().stream()
             .noneMatch(it -> it.hasData() && (shown.isEmpty() || shown.contains(it.node().name())));
+  }
+
+  /** A keeper that was being replaced may have passed its copy on since the operator saw it. */
+  private boolean hasHeir(RecoveryPlan.Step step, Nodes nodes) {
+    Long position = positions.get(step.group());
+    List<NodeId> sources =
+        step.sources().stream()
+            .filter(RecoveryPlan.Source::hasData)
+            .map(it -> TopologyJson.node(it.node().name()))
+            .toList();
+    return position != null
+        && !sources.isEmpty()
+        && HeldCopies.at(sources, nodes).of(step.group()).stream()
+            .anyMatch(it -> sources.contains(it.node()) && it.position() >= position);
   }
 
   /**

@@ -1,5 +1,6 @@
 package io.viewq.cli.cluster;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.toMap;
@@ -225,7 +226,10 @@ record PromotionPlan(
         groups().stream().filter(it -> promoted.group(it).owesEra()).toList(),
         promoted.version(),
         mayStartEmpty ? lacking() : List.of(),
-        sources().stream().collect(toMap(Source::group, Source::holders)));
+        sources().stream().collect(toMap(Source::group, Source::holders)),
+        sources().stream()
+            .filter(it -> it.position() != null)
+            .collect(toMap(Source::group, it -> requireNonNull(it.position()))));
   }
 
   /**

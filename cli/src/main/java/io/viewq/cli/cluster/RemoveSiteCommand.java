@@ -140,7 +140,12 @@ final class RemoveSiteCommand extends MoveCommands.MoveCommand {
   /** The recovery is that of {@code viewq recover --start-empty}, for these groups alone. */
   private void beginAgain(List<Integer> groups, long version) throws InterruptedException {
     List<Integer> left =
-        new ReseatedGroups(groups, version, /* mayStartEmpty= */ groups, /* holders= */ Map.of())
+        new ReseatedGroups(
+                groups,
+                version,
+                /* mayStartEmpty= */ groups,
+                /* holders= */ Map.of(),
+                /* positions= */ Map.of())
             .recover(() -> cluster.reach(output), output.progress())
             .groups();
     if (!left.isEmpty()) {
