@@ -28,4 +28,4 @@ It costs the command one more question to each old node. A false alarm, in which
 ## Still open
 
 If the host is lost too, the old disk is the only copy, so the command goes on from it, tail included. Leaving that out needs a fenced replica that keeps its stable state apart, which was too large a change for this release.
-To see it, follow the steps above, and stop the host's nodes before the undoing. That variant was not run, and has no test.
+To see it, follow the steps above, with the directory on other nodes, and stop the host's nodes before the undoing. `UndoFromOneDiskTest` asserts that wrong outcome, as a `@KnownIssue`.

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.viewq.admin.ExitCode;
 import io.viewq.admin.text.Json;
 import io.viewq.cli.CommandTest.Outcome;
+import io.viewq.protocol.testing.KnownIssue;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -25,26 +26,50 @@ import tools.jackson.databind.JsonNode;
 @Tag("slow")
 @Timeout(180)
 class UndoFromOneDiskTest extends InProcessClusterScenario {
+  private static final String SITES = "hq,hq,hq,wh01,wh01,wh01";
   private static final String UNDO = "standby promote wh01 --to=wh01 --yes --force";
   private static final String ENQUEUE =
       "{\"queue\": \"pick\", \"tasks\": [{\"id\": \"%s\", \"payload\": 1}]}";
 
-  @Test
-  void neitherAStaleDiskNorADoubtfulTailIsTakenAndTheSiteGoesHomeByASwitch() throws Exception {
-    serve(6, "--groups=1", "--site-groups=1", "--sites=hq,hq,hq,wh01,wh01,wh01");
+  private final AtomicInteger acknowledged = new AtomicInteger();
+  private int sequencer;
+  private int[] followers = {};
+
+  /** The first follower's disk is stale, the second's is lost, and the sequencer's has a tail. */
+  private void loseTheSiteAndPromote(String sites) throws Exception {
+    serve(sites.split(",", -1).length, "--groups=1", "--site-groups=1", "--sites=" + sites);
     succeed(cluster.viewq("standby add wh01 --at=hq --mbit=50"));
     awaitCopied();
-    int sequencer = sequencerOfSite();
-    int[] followers = IntStream.of(4, 5, 6).filter(it -> it != sequencer).toArray();
+    sequencer = sequencerOfSite();
+    followers = IntStream.of(4, 5, 6).filter(it -> it != sequencer).toArray();
     cluster.crash(followers[0]);
     cluster.enqueue("wh01-a");
+    acknowledged.incrementAndGet();
     awaitCopied();
-    loseMajorityUnderLoad(sequencer, followers[1]);
+    loseMajorityUnderLoad(followers[1]);
     cluster.crash(sequencer);
     succeed(cluster.viewq("standby promote wh01 --yes"));
-    int ready = cluster.readyIn("wh01-a", 1);
-
     cluster.install(followers[1], cluster.files());
+  }
+
+  @Test
+  @KnownIssue("a fenced replica has applied its whole log, and is then the only copy")
+  void withTheHostLostTooAnUndoingAppliesTheTail() throws Exception {
+    loseTheSiteAndPromote(SITES + ",-,-,-"); // The directory must outlive hq.
+    cluster.install(followers[0], cluster.files());
+    cluster.start(4, 5, 6);
+    awaitFencedCopyAt(sequencer);
+    cluster.crash(1, 2, 3);
+
+    succeed(cluster.viewq(UNDO));
+
+    assertThat(cluster.readyIn("wh01-a", sequencer)).isGreaterThan(acknowledged.get());
+  }
+
+  @Test
+  void neitherAStaleDiskNorADoubtfulTailIsTakenAndTheSiteGoesHomeByASwitch() throws Exception {
+    loseTheSiteAndPromote(SITES);
+    int ready = cluster.readyIn("wh01-a", 2);
     cluster.start(followers);
     assertNoUndoingFrom(followers[0]);
 
@@ -61,37 +86,41 @@ class UndoFromOneDiskTest extends InProcessClusterScenario {
   }
 
   private void assertNoUndoingFrom(int node) throws Exception {
-    await(() -> !cluster.get(node, "/v1/node/report").path("copies").isEmpty());
+    awaitFencedCopyAt(node);
     Outcome undoing = cluster.viewq(UNDO);
     assertThat(undoing.exitCode()).as("%s", undoing).isEqualTo(ExitCode.REFUSED.number());
     assertThat(undoing.err()).contains("most old disks");
   }
 
+  private void awaitFencedCopyAt(int node) throws Exception {
+    await(() -> !cluster.get(node, "/v1/node/report").path("copies").isEmpty());
+  }
+
   /** Returns once the sequencer has ordered an enqueue that no follower has confirmed. */
-  private void loseMajorityUnderLoad(int sequencer, int follower) throws Exception {
+  private void loseMajorityUnderLoad(int follower) throws Exception {
     while (true) {
-      AtomicInteger acknowledged = new AtomicInteger();
+      int before = acknowledged.get();
       List<Future<String>> errors = new ArrayList<>();
       try (ExecutorService producers = Executors.newCachedThreadPool()) {
         for (int i = 0; i < 8; i++) {
-          errors.add(producers.submit(() -> enqueueUntilRefused(sequencer, acknowledged)));
+          errors.add(producers.submit(this::enqueueUntilRefused));
         }
-        await(() -> acknowledged.get() > 16 || errors.stream().allMatch(Future::isDone));
+        await(() -> acknowledged.get() > before + 16 || errors.stream().allMatch(Future::isDone));
         cluster.crash(follower);
       }
       if (errors.stream().map(Future::resultNow).anyMatch("outcome_unknown"::equals)) {
         return;
       }
-      assertThat(acknowledged).as("%s", errors.getFirst().resultNow()).hasPositiveValue();
+      assertThat(acknowledged).as("%s", errors.getFirst().resultNow()).hasValueGreaterThan(before);
       cluster.start(follower);
       cluster.awaitReady();
     }
   }
 
-  private String enqueueUntilRefused(int node, AtomicInteger acknowledged) throws Exception {
+  private String enqueueUntilRefused() throws Exception {
     while (true) {
       JsonNode answer =
-          cluster.post(node, "/v1/zones/wh01-a/enqueue", ENQUEUE.formatted(UUID.randomUUID()));
+          cluster.post(sequencer, "/v1/zones/wh01-a/enqueue", ENQUEUE.formatted(UUID.randomUUID()));
       if (answer.has("error")) {
         return answer.at("/error/code").asString();
       }
@@ -105,18 +134,27 @@ class UndoFromOneDiskTest extends InProcessClusterScenario {
         .get("groups")
         .valueStream()
         .mapToInt(it -> Integer.parseInt(it.get("sequencer").asString().substring(1)))
-        .max()
+        .filter(it -> it >= 4 && it <= 6)
+        .findFirst()
         .orElseThrow();
   }
 
-  /** Waits until the standby has all that was acknowledged before this call. */
+  /**
+   * Waits until all keepers are current, and the standby has all that was acknowledged before this
+   * call.
+   */
   private void awaitCopied() throws Exception {
     long nanos = System.nanoTime();
     await(
         () -> {
           long sinceMillis = Duration.ofNanos(System.nanoTime() - nanos).toMillis();
           JsonNode standby = cluster.get(1, "/v1/standbys").at("/standbys/0");
-          return standby.path("state").asString("").equals("current")
+          return standby
+                      .path("keepers")
+                      .valueStream()
+                      .filter(it -> it.path("state").asString("").equals("current"))
+                      .count()
+                  == 3
               && standby.path("lag_ms").asLong(Long.MAX_VALUE) < sinceMillis;
         });
   }

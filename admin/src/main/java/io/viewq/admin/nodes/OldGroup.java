@@ -252,7 +252,8 @@ public final class OldGroup {
    * side: they lack what the promotion has kept, or end in what the others may have aborted.
    */
   public boolean cannotVouchFor(long position) {
-    return !replicas.isEmpty()
+    boolean mayHaveOldReplica = !replicas.isEmpty() || !problems.isEmpty();
+    return mayHaveOldReplica
         && isMajorityUnread()
         && (position < old.keptTo() || position > surePosition());
   }
