@@ -25,7 +25,8 @@ Linux has ignored that limit since 2.4, every kind of child inherits it, everybo
 
 ## Details
 
-- The mark is made of the process's id and start time, in 31 bits for 32-bit kernels. Two programs that share one only wait for each other.
+- The mark is made of the process's id and start time, in 30 bits for 32-bit kernels. Two programs that share one only wait for each other.
+- A child that runs a worker too [keeps the mark that it has inherited](../bugs/a-childs-worker-shed-its-mark.md), in the hard limit.
 - A program is marked before its first handler, whether or not it has the lock yet.
 - A search lists `/proc` until no new process appears, since one may start another and end meanwhile. A zombie does not count, unless it still has threads.
 - An earlier worker of the same program counts as gone once it has let the lock go, which it does only when no handler runs.

@@ -21,10 +21,23 @@ from viewq.process_marks import Remains
 CLAIMED = viewq.Claim("a", "q", 0, 0, 1, 5, 9, enqueued_at=datetime.fromtimestamp(9, timezone.utc))
 RESUMED = dataclasses.replace(CLAIMED, resumed=1)
 
+# It marks itself as a worker does, and moves, or leaves that to a child like itself.
+WORKER = """
+import contextlib, os, subprocess, sys, viewq.process_marks
+
+with contextlib.suppress(OSError):
+    viewq.process_marks.mark_self()
+if sys.argv[2] == "2":
+    subprocess.Popen([sys.executable, "-c", sys.argv[1], "", "1"])
+else:
+    os.write(1, b"moving\\n")
+    os.read(0, 1)
+"""
+
 # It notes a task, leaves a child that lives until the standard input ends, and crashes.
 PROGRAM = """
-import multiprocessing, os, pathlib, subprocess, sys, threading
-from test_device_lock import CLAIMED, DeviceLock, viewq
+import multiprocessing, os, pathlib, resource, subprocess, sys, threading
+from test_device_lock import CLAIMED, WORKER, DeviceLock, viewq
 
 scratch, way = pathlib.Path(sys.argv[1]), sys.argv[2]
 
@@ -38,17 +51,22 @@ def move():
     os._exit(0)
 
 def start():
-    if way in ("subprocess", "earlier child"):
+    if "worker" in way:
+        depth = "2" if "nested" in way else "1"
+        command = [sys.executable, "-c", WORKER, WORKER, depth]
+        os.write(1, subprocess.Popen(command, stdout=subprocess.PIPE).stdout.readline())
+    elif way in ("subprocess", "earlier child"):
         subprocess.Popen(["/bin/sh", "-c", "echo moving; read _"], env={}, start_new_session=True)
     else:
         context = multiprocessing.get_context(way.split()[-1].replace("daemon", "fork"))
         context.Process(target=move).start()
 
 if __name__ == "__main__":
+    resource.setrlimit(10, (resource.RLIM_INFINITY,) * 2)  # It has the test's own mark.
     viewq.device_lock.BOOT_ID = scratch / "boot"
     if way == "earlier forkserver":
         multiprocessing.get_context("forkserver").Process(target=int).start()
-    if way == "earlier child":
+    if way in ("earlier child", "earlier worker"):
         start()
     lock, rival = (DeviceLock(scratch / "disk", "", "dock", "robot") for _ in range(2))
     if way == "locked out fork":
@@ -56,7 +74,7 @@ if __name__ == "__main__":
         rival.release(keeps_notes=False)
         start()
     assert lock.record([CLAIMED])
-    if way not in ("earlier child", "locked out fork"):
+    if way not in ("earlier child", "earlier worker", "locked out fork"):
         start()
     os.write(1, b"noted\\n")
     threading.Event().wait()
@@ -119,8 +137,9 @@ class DeviceLockTest(unittest.TestCase):
         (self.scratch / "boot").write_text("1")
         (script := self.scratch / "program.py").write_text(PROGRAM)
         environment = os.environ | {"PYTHONPATH": os.pathsep.join(sys.path)}
-        ways = "daemon", "spawn", "forkserver", "subprocess"
-        for way in *ways, "earlier forkserver", "earlier child", "locked out fork":
+        ways = "daemon", "spawn", "forkserver", "subprocess", "worker", "nested worker"
+        earlier = "earlier forkserver", "earlier child", "earlier worker"
+        for way in *ways, *earlier, "locked out fork":
             command = [sys.executable, str(script), str(self.scratch), way]
             pipe = subprocess.PIPE
             with (

@@ -3,6 +3,9 @@
 A child can shed its parent, its session, its environment and its descriptors, but it keeps its
 resource limits. Linux ignores the limit on file locks, and shows each process's to everybody. So a
 program sets that limit to a number of its own, its *mark*. The Java client does the same.
+
+A child may run a worker too, and then needs two marks. Its own is the soft limit, and that of the
+program which has started it is in the hard one. There is no place for a third.
 """
 
 import contextlib
@@ -15,6 +18,8 @@ from viewq.process import PerProcess
 
 _PROC = Path("/proc")
 _RLIMIT_LOCKS = 10
+_NO_MARK = -1  # As `resource` writes that there is no limit.
+_OUTER = 1 << 30  # Added to a mark in the hard limit, which must be the higher.
 _MOST_ROUNDS = 20  # Of a search, while new processes keep appearing.
 
 # Among the fields of a process's stat file that follow its name.
@@ -24,7 +29,7 @@ _STATE, _PARENT, _THREADS, _START_TIME = 0, 1, 17, 19
 def _describe_self() -> str:
     # The last part tells a program from the one that it has replaced by `exec`.
     start = int(_stat("self")[_START_TIME])
-    mark = 1 << 30 | start % 256 << 22 | os.getpid()  # It fits a 32-bit kernel's limits.
+    mark = 1 << 29 | start % 128 << 22 | os.getpid()  # It fits a 32-bit kernel's limits.
     return f"{_namespace()} {os.getpid()} {mark} {uuid.uuid4().hex}"
 
 
@@ -38,21 +43,36 @@ def mark_self() -> str:
         OSError: one of them cannot be marked.
     """
     name = _SELF.get()
-    mark = name.split()[2]
-    if (former := _mark_of("self")) == mark:
+    mark = int(name.split()[2])
+    if mark in (former := _limits_of("self"))[:1]:
         return name
     import resource  # Wherever there is such a /proc, there is this module too.
 
     for _ in range(_MOST_ROUNDS):
         # This process comes last, so that its mark is not there if an earlier child's has failed.
-        unmarked = [it for it in [*_descendants(), "self"] if _mark_of(it) == former]
+        found = {it: _limits_of(it) for it in [*_descendants(), "self"]}
+        unmarked = {it: had for it, had in found.items() if had and not _have(mark, had)}
         if not unmarked:
             return name
-        for process in unmarked:
+        for process, had in unmarked.items():
             number = 0 if process == "self" else int(process)
             with contextlib.suppress(ProcessLookupError):
-                resource.prlimit(number, _RLIMIT_LOCKS, (int(mark), resource.RLIM_INFINITY))
+                resource.prlimit(number, _RLIMIT_LOCKS, _adding(mark, had, former))
     raise OSError("this program's processes do not take its mark")
+
+
+def _have(mark: int, limits: tuple[int, ...]) -> bool:
+    return mark in limits[:1] or mark + _OUTER in limits[1:]
+
+
+def _adding(mark: int, limits: tuple[int, ...], former: tuple[int, ...]) -> tuple[int, int]:
+    """Limits other than this program's former ones are those of a child's own worker."""
+    soft, hard = limits
+    if hard != _NO_MARK:
+        raise OSError("a process has no place for another mark")
+    if soft == _NO_MARK:
+        return mark, _NO_MARK
+    return (mark, soft + _OUTER) if limits == former else (soft, mark + _OUTER)
 
 
 class Remains:
@@ -75,22 +95,24 @@ class Remains:
             return True  # An earlier worker of this program, whose handlers have all ended.
         if namespace != _namespace():
             return number == "1"  # A container's processes are not shown, but end with its first.
-        if self._survivor and _is_running_with(mark, self._survivor):
+        if self._survivor and _is_left_of(int(mark), self._survivor):
             return False
         seen = {str((_PROC / "self").readlink())}
         for _round in range(_MOST_ROUNDS):  # One may start another and end before it is looked at.
             if not (unseen := _processes() - seen):
                 return True
-            self._survivor = next((it for it in unseen if _is_running_with(mark, it)), "")
+            self._survivor = next((it for it in unseen if _is_left_of(int(mark), it)), "")
             if self._survivor:
                 return False
             seen |= unseen
         return False
 
 
-def _is_running_with(mark: str, process: str) -> bool:
-    if _mark_of(process) != mark or not (stat := _stat(process)):
+def _is_left_of(mark: int, process: str) -> bool:
+    if not _have(mark, limits := _limits_of(process)) or not (stat := _stat(process)):
         return False
+    if limits[0] != mark and str(limits[0]) == _SELF.get().split()[2]:
+        return False  # It is this program's, which the other has started as its successor.
     return stat[_STATE] != "Z" or stat[_THREADS] != "1"
 
 
@@ -115,8 +137,10 @@ def _namespace() -> str:
     return str((_PROC / "self/ns/pid").readlink())
 
 
-def _mark_of(process: str) -> str:
-    return "".join(_read(process, "limits").partition("Max file locks")[2].split()[:1])
+def _limits_of(process: str) -> tuple[int, ...]:
+    """Returns the soft and the hard one, or nothing if they cannot be read."""
+    limits = _read(process, "limits").partition("Max file locks")[2].split()[:2]
+    return tuple(_NO_MARK if it == "unlimited" else int(it) for it in limits)
 
 
 def _stat(process: str) -> list[str]:

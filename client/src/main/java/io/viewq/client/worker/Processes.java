@@ -24,12 +24,16 @@ import java.util.regex.Pattern;
  * its resource limits. Linux ignores the limit on file locks, and shows each process's to
  * everybody. So a program sets that limit to a number of its own, its <i>mark</i>. The Python
  * client does the same.
+ *
+ * <p>A child may run a worker too, and then needs two marks. Its own is the soft limit, and that of
+ * the program which has started it is in the hard one. There is no place for a third.
  */
 final class Processes {
   static final Processes OF_THIS_SYSTEM = new Processes(Paths.get("/proc"), Processes::prlimit);
 
   private static final String BOOT_ID = "sys/kernel/random/boot_id";
-  private static final Pattern MARK = Pattern.compile("Max file locks +(\\S+)");
+  private static final Pattern LIMITS = Pattern.compile("Max file locks +(\\S+) +(\\S+)");
+  private static final String NO_MARK = "unlimited";
   private static final long MARKING_PATIENCE_SECONDS = 5;
 
   /** Of a search, while new processes keep appearing. */
@@ -41,9 +45,9 @@ final class Processes {
   private static final int THREADS = 17;
   private static final int START_TIME = 19;
 
-  /** Sets a process's limit on file locks. */
+  /** Sets a process's limits on file locks, which are written as {@code SOFT:HARD}. */
   interface Marker {
-    void mark(String id, String mark) throws IOException;
+    void mark(String id, String limits) throws IOException;
   }
 
   private final Path proc;
@@ -79,17 +83,18 @@ final class Processes {
     String stat = read("self/stat");
     String id = idIn(stat);
     String mark = markFor(stat);
-    String former = markOf(id);
-    if (former.equals(mark)) {
+    String former = limitsOf(id);
+    if (isOwn(mark, former)) {
       return;
     }
     for (int round = 0; round < MOST_ROUNDS && !former.isEmpty(); round++) {
       boolean areAllMarked = true;
       for (String process : descendantsAndThen(id)) {
-        if (markOf(process).equals(former)) {
+        String limits = limitsOf(process);
+        if (!limits.isEmpty() && !have(mark, limits)) {
           areAllMarked = false;
-          marker.mark(process, mark);
-          if (markOf(process).equals(former)) {
+          marker.mark(process, adding(mark, limits, former));
+          if (limitsOf(process).equals(limits)) {
             throw new IOException("process " + process + " does not take this program's mark");
           }
         }
@@ -99,6 +104,35 @@ final class Processes {
       }
     }
     throw new IOException("this program's processes do not take its mark");
+  }
+
+  private static boolean isOwn(String mark, String limits) {
+    return limits.startsWith(mark + ":");
+  }
+
+  private static boolean have(String mark, String limits) throws IOException {
+    return isOwn(mark, limits) || limits.endsWith(":" + asOuter(mark));
+  }
+
+  /** Limits other than this program's former ones are those of a child's own worker. */
+  private static String adding(String mark, String limits, String former) throws IOException {
+    if (!limits.endsWith(":" + NO_MARK)) {
+      throw new IOException("a process has no place for another mark");
+    }
+    String soft = limits.substring(0, limits.indexOf(':'));
+    if (soft.equals(NO_MARK)) {
+      return mark + ":" + NO_MARK;
+    }
+    return limits.equals(former) ? mark + ":" + asOuter(soft) : soft + ":" + asOuter(mark);
+  }
+
+  /** The hard limit must be the higher. */
+  private static long asOuter(String mark) throws IOException {
+    try {
+      return Long.parseLong(mark) + (1 << 30);
+    } catch (NumberFormatException e) {
+      throw new IOException(mark + " is no mark", e);
+    }
   }
 
   /** Takes a result of {@link #self}. */
@@ -158,7 +192,11 @@ final class Processes {
   }
 
   private boolean isRunningWith(String mark, String process) throws IOException {
-    return markOf(process).equals(mark) && isRunning(readOf(process, "stat"));
+    String limits = limitsOf(process);
+    // A program may have started this one, as its successor.
+    return have(mark, limits)
+        && (isOwn(mark, limits) || !isOwn(markFor(read("self/stat")), limits))
+        && isRunning(readOf(process, "stat"));
   }
 
   private static boolean isRunning(String stat) throws IOException {
@@ -194,19 +232,19 @@ final class Processes {
   /** It fits a 32-bit kernel's limits. */
   private static String markFor(String stat) throws IOException {
     long start = Long.parseLong(field(stat, START_TIME));
-    return Long.toString((1 << 30) | ((start % 256) << 22) | Long.parseLong(idIn(stat)));
+    return Long.toString((1 << 29) | ((start % 128) << 22) | Long.parseLong(idIn(stat)));
   }
 
-  private String markOf(String process) throws IOException {
-    Matcher limit = MARK.matcher(readOf(process, "limits"));
-    return limit.find() ? limit.group(1) : "";
+  private String limitsOf(String process) throws IOException {
+    Matcher limits = LIMITS.matcher(readOf(process, "limits"));
+    return limits.find() ? limits.group(1) + ":" + limits.group(2) : "";
   }
 
   /** Java itself cannot set a limit. The caller looks whether this has worked. */
-  private static void prlimit(String id, String mark) throws IOException {
+  private static void prlimit(String id, String limits) throws IOException {
     File nowhere = new File("/dev/null");
     Process command =
-        new ProcessBuilder("prlimit", "--pid", id, "--locks=" + mark + ":")
+        new ProcessBuilder("prlimit", "--pid", id, "--locks=" + limits)
             .redirectInput(nowhere)
             .redirectOutput(nowhere)
             .redirectError(nowhere)

@@ -12,6 +12,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class DeviceLockTest {
   private static final ClaimedTask CLAIMED =
@@ -88,6 +90,39 @@ class DeviceLockTest {
     assertThat(proves("disk", "boot 1", "")).isFalse();
 
     write("9/stat", stat(9, "Z", 150));
+    assertThat(proves("disk", "boot 1", "")).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void norWhileAChildIsLeftThatRunsAWorkerOfItsOwn(boolean isEarlier) throws IOException {
+    Processes processes = new Processes(scratch.resolve("proc"), this::mark);
+    if (!isEarlier) {
+      leaveNote("");
+    }
+    become(9, "pid:[1]");
+    inherit(7, 9);
+    processes.markSelf();
+    if (isEarlier) {
+      write("9/stat", stat(9, "S", 100).replace("S 0", "S 7"));
+      become(7, "pid:[1]");
+      leaveNote("");
+    }
+    become(8, "pid:[1]");
+    Files.delete(scratch.resolve("proc/7/stat"));
+    assertThat(proves("disk", "boot 1", "")).isFalse();
+
+    Files.delete(scratch.resolve("proc/9/stat"));
+    assertThat(proves("disk", "boot 1", "")).isTrue();
+  }
+
+  @Test
+  void aProgramThatHasStartedItsSuccessorDoesNotHoldItUp() throws IOException {
+    leaveNote("");
+    become(8, "pid:[1]");
+    inherit(7, 8);
+    Files.delete(scratch.resolve("proc/7/stat"));
+
     assertThat(proves("disk", "boot 1", "")).isTrue();
   }
 
@@ -192,9 +227,14 @@ class DeviceLockTest {
     Files.createSymbolicLink(link, Path.of(namespace));
   }
 
-  private void mark(String id, String mark) throws IOException {
+  private void inherit(int parent, int child) throws IOException {
+    write(child + "/limits", Files.readString(scratch.resolve("proc/" + parent + "/limits")));
+  }
+
+  private void mark(String id, String limits) throws IOException {
     if (takesMarks) {
-      write(id + "/limits", "Max file locks    " + mark + "    unlimited    locks");
+      String both = limits.contains(":") ? limits.replace(":", "    ") : limits + "    unlimited";
+      write(id + "/limits", "Max file locks    " + both + "    locks");
     }
   }
 
