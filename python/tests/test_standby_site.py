@@ -103,6 +103,13 @@ class StandbySiteTest(ScriptedTest):
             followed.set()
             self.assertEqual(earlier.result().state, "ready")
 
+    def test_known_issue_an_old_side_that_ignores_the_header_is_believed(self) -> None:
+        old = Step(body={"state": "dead"}, headers=promotion("c:1", ""))  # As of release 0.5.0.
+        seen = self.play(Step(headers=promotion("c:5", "c:2=5")), old)
+        self.session.cancel("a")
+
+        self.assertEqual((self.session.cancel("a").state, seen[-1].promoted), ("dead", "c:2=5"))
+
     def test_wrong_settings_are_refused_at_once(self) -> None:
         with self.assertRaisesRegex(ValueError, "HOST:PORT"):
             viewq.Client(self.nodes, standby_nodes="hq")
