@@ -2,6 +2,7 @@ package io.viewq.client.worker;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.viewq.protocol.testing.KnownIssue;
 import io.viewq.protocol.wire.ClaimedTask;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -43,6 +44,18 @@ class DeviceLockTest {
         .noneMatch(other -> second.provesAloneWith(other.build()));
     second.release(/* keepsNotes= */ false);
     assertThat(scratch.resolve("disk")).isEmptyDirectory();
+  }
+
+  @Test
+  @KnownIssue("a note covers the claim's token, which a recovery renews, so a lease is waited out")
+  void aWorkerThatRestartsAfterARecoveryHasNoProofThatItIsAlone() throws IOException {
+    leaveNote("");
+    DeviceLock restarted = start("disk", "boot 1", "");
+    ClaimedTask renewed = RESUMED.toBuilder().setToken(RESUMED.getToken() + 1_000_000).build();
+
+    assertThat(restarted.provesAloneWith(RESUMED)).as("without a recovery").isTrue();
+    assertThat(restarted.provesAloneWith(renewed)).isFalse();
+    restarted.release(/* keepsNotes= */ false);
   }
 
   @Test
