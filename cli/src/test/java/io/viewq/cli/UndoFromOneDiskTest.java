@@ -28,8 +28,6 @@ import tools.jackson.databind.JsonNode;
 class UndoFromOneDiskTest extends InProcessClusterScenario {
   private static final String SITES = "hq,hq,hq,wh01,wh01,wh01";
   private static final String UNDO = "standby promote wh01 --to=wh01 --yes --force";
-  private static final String ENQUEUE =
-      "{\"queue\": \"pick\", \"tasks\": [{\"id\": \"%s\", \"payload\": 1}]}";
 
   private final AtomicInteger acknowledged = new AtomicInteger();
   private int sequencer;
@@ -119,8 +117,10 @@ class UndoFromOneDiskTest extends InProcessClusterScenario {
 
   private String enqueueUntilRefused() throws Exception {
     while (true) {
-      JsonNode answer =
-          cluster.post(sequencer, "/v1/zones/wh01-a/enqueue", ENQUEUE.formatted(UUID.randomUUID()));
+      String body =
+          "{\"queue\": \"pick\", \"tasks\": [{\"id\": \"%s\", \"payload\": 1}]}"
+              .formatted(UUID.randomUUID());
+      JsonNode answer = cluster.post(sequencer, "/v1/zones/wh01-a/enqueue", body);
       if (answer.has("error")) {
         return answer.at("/error/code").asString();
       }
