@@ -10,6 +10,7 @@ import io.viewq.admin.nodes.Health;
 import io.viewq.admin.nodes.Nodes;
 import io.viewq.admin.text.Terminal;
 import io.viewq.cli.options.NotEmpty;
+import io.viewq.cluster.topology.Fences;
 import io.viewq.cluster.topology.MapChange;
 import io.viewq.cluster.topology.MapPage;
 import io.viewq.cluster.topology.Proposal;
@@ -193,7 +194,7 @@ public final class StandbyCommands {
 
     @Override
     void check(Topology before) {
-      if (force) {
+      if (force && !Fences.keepsOldData(before, site)) {
         return;
       }
       List<Integer> copied = Standbys.groupsOf(before, site);
@@ -203,7 +204,12 @@ public final class StandbyCommands {
                 .map(Health.Group::group)
                 .filter(copied::contains)
                 .toList();
-        if (!waiting.isEmpty()) {
+        if (force && waiting.isEmpty()) {
+          throw new CommandException(
+              ExitCode.REFUSED,
+              "%s has been promoted and serves, and its old data is kept; see 'viewq standby gap %1$s', and run 'viewq standby discard %1$s' first"
+                  .formatted(site));
+        } else if (!force && !waiting.isEmpty()) {
           throw new CommandException(
               ExitCode.REFUSED,
               "%s is not seen serving its groups %s, so the standby may have their last copy. Take 'viewq backup DIR --site %1$s' first, and then give --force"

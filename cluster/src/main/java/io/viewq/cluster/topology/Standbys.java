@@ -169,8 +169,10 @@ public final class Standbys {
     return map.with(site.withStandby(placed(map, asked, replicas)));
   }
 
+  /** A promotion's old data is what the keepers then have, so it goes too. */
   static Topology remove(Topology map, String name) {
-    return map.with(requireSite(map, name).withStandby(null));
+    Topology next = Fences.discard(map, name);
+    return next.with(requireSite(next, name).withStandby(null));
   }
 
   /** After a discard they have nothing to pass on. A switch still needs them. */

@@ -25,7 +25,6 @@ record Transitions(Proposal proposal, Topology before, Topology after) {
     DRAINS_OLD_NODES("its old nodes cannot be drained"),
     COUNTS_OTHER_KEEPERS("its number of keepers cannot change"),
     ENDS_THE_STANDBY("its standby cannot be removed"),
-    GIVES_UP_THE_COPIES("its standby cannot be removed, even by force"),
     SWITCHES("it cannot switch");
 
     private final String words;
@@ -44,9 +43,7 @@ record Transitions(Proposal proposal, Topology before, Topology after) {
             Effect.DRAINS_OLD_NODES,
             Effect.COUNTS_OTHER_KEEPERS,
             Effect.ENDS_THE_STANDBY,
-            Effect.GIVES_UP_THE_COPIES,
             Effect.SWITCHES)),
-    // If both places are lost, the switch never ends, and the copies must be given up by force.
     SWITCH(
         EnumSet.of(
             Effect.MOVES_ZONES,
@@ -129,11 +126,11 @@ record Transitions(Proposal proposal, Topology before, Topology after) {
       case COUNTS_OTHER_KEEPERS ->
           change instanceof MapChange.AddStandby && keeperCount(site) != keeperCount(next);
       case ENDS_THE_STANDBY -> endsStandby && !isForcedRemovalOfStandby();
-      case GIVES_UP_THE_COPIES -> endsStandby && isForcedRemovalOfStandby();
       case SWITCHES -> change instanceof MapChange.SwitchSite && !next.place().equals(site.place());
     };
   }
 
+  /** If both places are lost, neither a switch nor a promotion can end in any other way. */
   private boolean isForcedRemovalOfStandby() {
     return proposal.force() && proposal.change() instanceof MapChange.RemoveStandby;
   }

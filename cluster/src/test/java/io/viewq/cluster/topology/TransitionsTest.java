@@ -20,6 +20,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
@@ -192,6 +193,22 @@ class TransitionsTest {
     cluster.make(replaceSite(cluster.map, "a"));
 
     assertThat(cluster.map.group(6).owesEra()).isTrue();
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"UNFENCED", "FENCED"})
+  void aPromotedSiteThatHasLostItsHostTooIsRestoredOnceItsOldDataIsGivenUp(Stage stage) {
+    enter(stage);
+    assertThatThrownBy(() -> cluster.make(replaceSite(cluster.map, "h")))
+        .hasMessageContaining("'viewq standby remove a --force'");
+
+    cluster.make(
+        new Proposal(new MapChange.RemoveStandby("a"), /* dryRun= */ false, /* force= */ true));
+    cluster.make(replaceSite(cluster.map, "h"));
+
+    assertThat(GROUPS).allMatch(it -> cluster.map.group(it).owesEra());
+    assertThat(Fences.keepsOldData(cluster.map, "a")).isFalse();
+    assertThat(Fences.isUnfenced(cluster.map, "a")).isEqualTo(stage == Stage.UNFENCED);
   }
 
   /** The switch waits for the zone, whose new site may be dead. */
