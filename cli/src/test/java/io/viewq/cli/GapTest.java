@@ -10,6 +10,7 @@ import io.viewq.admin.text.Json;
 import io.viewq.cli.CommandTest.Outcome;
 import io.viewq.cluster.topology.Fences;
 import io.viewq.cluster.topology.Topology;
+import io.viewq.protocol.testing.KnownIssue;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -143,6 +144,51 @@ class GapTest extends InProcessClusterScenario {
     assertThat(conflictsIn(gap.out()))
         .hasSize(1_502)
         .contains("withdrawn ended", "urgent changed {\"priority\":-5}");
+  }
+
+  @Test
+  void theManualsFilterKeepsEachPayloadByteForByte() throws Exception {
+    String head = "{\"zone\":\"wh01\",\"id\":\",\\\"state\\\":{}\"";
+    String state = ",\"state\":{\"name\":\"claimed\",\"reason\":\"} \\\" \\\\\",\"due_at_ms\":1}";
+    String payload = ",\"payload\":{\"sscc\": 106141412345678908, \"kg\":1.10,\"state\":{}}}";
+    for (String page : List.of("losing-a-site.md", "recovery.md")) {
+      Path directory = Files.createDirectory(scratch.resolve(page));
+      for (String kind : List.of("delayed", "claimed", "overdue")) {
+        Files.write(directory.resolve(kind + ".jsonl"), List.of(head + state + payload));
+        Files.write(directory.resolve("tasks-2-" + kind + ".jsonl"), List.of(head + state + payload));
+      }
+      String filter =
+          Files.readAllLines(Path.of("..", "docs", "operating", page)).stream()
+              .filter(it -> it.contains("> checked.jsonl"))
+              .findFirst()
+              .orElseThrow();
+
+      new ProcessBuilder("sh", "-c", filter).directory(directory.toFile()).start().waitFor();
+
+      assertThat(Files.readAllLines(directory.resolve("checked.jsonl")))
+          .containsExactly(head + payload, head + payload, head + payload);
+    }
+  }
+
+  @Test
+  @KnownIssue("a reply that was taken in the gap has no payload left to name its task")
+  void aReplyThatTheProducerHasTakenInTheGapIsMadeAgain() throws Exception {
+    serve(3, "--replicas=1", "--groups=1", "--site-groups=1", "--sites=-,hq,wh01");
+    enqueue("pick --reply-to=replies");
+    String pick = claim("pick");
+    addStandby();
+    cluster.crash(2);
+    viewq("complete wh01 pick " + pick);
+    JsonNode reply = Json.MAPPER.readTree(viewq("claim wh01 replies --json")).at("/tasks/0");
+    viewq("complete wh01 %s %s".formatted(reply.get("id").asString(), reply.get("token")));
+    loseAndPromote(3);
+    startAndAwaitFence(3);
+
+    assertThat(conflictsIn(viewq("standby gap wh01 --json"))).containsExactly("pick completed");
+    JsonNode holder = Json.MAPPER.readTree(viewq("worker wh01 pick --json"));
+    viewq("complete wh01 pick " + holder.at("/held/0/token").asString());
+
+    assertThat(cluster.get(2, "/v1/zones/wh01/queues/replies").get("ready").asInt()).isOne();
   }
 
   private void loseAndPromote(int node) throws Exception {
