@@ -155,7 +155,8 @@ class GapTest extends InProcessClusterScenario {
       Path directory = Files.createDirectory(scratch.resolve(page));
       for (String kind : List.of("delayed", "claimed", "overdue")) {
         Files.write(directory.resolve(kind + ".jsonl"), List.of(head + state + payload));
-        Files.write(directory.resolve("tasks-2-" + kind + ".jsonl"), List.of(head + state + payload));
+        Files.write(
+            directory.resolve("tasks-2-" + kind + ".jsonl"), List.of(head + state + payload));
       }
       String filter =
           Files.readAllLines(Path.of("..", "docs", "operating", page)).stream()
