@@ -30,7 +30,6 @@ In the case above the group now waits, `status` says that only n3 is intact, and
 
 - One more small write and sync a second in a busy node's own directory. No answer waits for it.
 - An exposed image counts as a lost disk. After a power cut, a group of five with one image needs its other four, where any four did before. A group of three with two images needs `viewq recover`, even if the third had everything, since nothing shows that it had.
-- A peer that was away while an image caught up can expose it once more, in a later reboot, until it has synced as many batches as it had lost.
 
 ## Tests
 
@@ -38,3 +37,18 @@ In the case above the group now waits, `status` says that only n3 is intact, and
 The simulator saves milestones at once and without disk work, so seeds without an image keep their timing.
 
 `UnrecordedForkScenariosTest.soDoesAParentThatNeedsNoRecovery` relied on two images of three passing for intact. Its third node now lacks the file, as with a read-only directory, and a new case has the same history with the file.
+
+## Exposed twice
+
+Seed 818 then waited for ever. An image was exposed, caught up and was admitted. After a power cut, a peer that still had its old count exposed it again, and with two wiped disks that made three. This had been foreseen as a cost, but it counts a sound disk as lost, beyond the faults that really happened.
+
+A node now notes the furthest count by which it has been exposed, once its replicas have had their 2 s to sync the fact, and ignores any that goes no further. The note lies in `peers-synced`, so an older image takes it back too.
+Making the node's count leap past the evidence would be exact, but the leap would have to be durable before any peer saw it, or a crash would look like a restored memory.
+What is left: an image that is taken *after* an exposure is not exposed until the node has passed its former count. `FailureDetectorTest.anImageIsExposedAgainOnlyForAFurtherLoss` has both sides of the rule.
+
+## Still open
+
+A model that tested the fix lost a task in two ways, with two images of three and the third node up. Neither is worse than before the fix.
+
+- In a group that has ever been recovered, a witness without a seat in the *image's* last view is ignored. That is the last row of the choices above.
+- If the witness reaches only one image for over 2 s, that one leads a flush which counts the other.

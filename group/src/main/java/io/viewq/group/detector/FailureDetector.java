@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Tells all of a node's groups which peers it can work with: those that it hears, that hear it, and
@@ -186,6 +187,7 @@ public final class FailureDetector {
     waits = waitReports.own();
     waitsMillis = clock.monotonicMillis();
     waitReports.heard(self, atStart.process(), waits);
+    peers.values().forEach(this::noteAnswered);
     peers.values().forEach(Peer::beat);
     peers.values().forEach(Peer::judgeSilence);
     judgePaces();
@@ -232,8 +234,8 @@ public final class FailureDetector {
       output.foundOld(
           "the machine has been put back to an earlier time: its log is at batch %d, but %s has seen it at batch %d"
               .formatted(own.syncs(), from, seen.syncs()));
-    } else if (!peer.hasExposedImage && own.isOlderCopyThan(seen)) {
-      peer.hasExposedImage = true;
+    } else if (peer.exposure == null && own.isOlderCopyThan(seen) && !isAnsweredFor(seen)) {
+      peer.exposure = seen;
       peer.ignoredUntil = awake.now() + IMAGE_SILENCE_MILLIS;
       output.foundImage(
           from,
@@ -241,6 +243,22 @@ public final class FailureDetector {
               .formatted(own.syncs(), from, seen.syncs()));
     } else if (awake.now() >= peer.ignoredUntil) {
       peer.receive(heartbeat);
+    }
+  }
+
+  /**
+   * Whether the replicas have already forgotten their admissions for the loss that this shows. They
+   * may have caught up since, and a peer that was away would otherwise condemn them again.
+   */
+  private boolean isAnsweredFor(Milestone seen) {
+    return witnessed.of(self).covers(seen);
+  }
+
+  /** The note is kept with those of the peers, and so goes back with any later image. */
+  private void noteAnswered(Peer peer) {
+    Milestone exposure = peer.exposure;
+    if (exposure != null && awake.now() >= peer.ignoredUntil && !isAnsweredFor(exposure)) {
+      witnessed.note(self, exposure);
     }
   }
 
@@ -280,7 +298,10 @@ public final class FailureDetector {
     private long heardAt = Integer.MIN_VALUE;
     private long confirmedAt;
     private long mutedUntil;
-    private boolean hasExposedImage;
+
+    /** The milestone by which it has shown this process that its disk is an image. */
+    private @Nullable Milestone exposure;
+
     private long ignoredUntil = Long.MIN_VALUE;
     private Verdict verdict = Verdict.SUSPECTED;
 

@@ -35,7 +35,16 @@ public record Milestone(long process, long incarnation, long syncs) {
 
   /** Whether the other is of the same disk, in any boot of its machine, and has come further. */
   boolean isOlderCopyThan(Milestone other) {
-    return (incarnation ^ other.incarnation) >>> Integer.SIZE == 0 && syncs < other.syncs;
+    return isOfSameDisk(other) && syncs < other.syncs;
+  }
+
+  /** Whether the other is of the same disk, and has come no further. */
+  boolean covers(Milestone other) {
+    return isOfSameDisk(other) && syncs >= other.syncs;
+  }
+
+  private boolean isOfSameDisk(Milestone other) {
+    return (incarnation ^ other.incarnation) >>> Integer.SIZE == 0;
   }
 
   public ByteBuffer writeTo(ByteBuffer bytes) {

@@ -12,6 +12,8 @@ import java.util.Map;
 import java.util.Queue;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
 
 final class FailureDetectorTest implements Clock {
   private final End a = new End(1, 2);
@@ -164,6 +166,27 @@ final class FailureDetectorTest implements Clock {
     run(200);
     assertThat(a.verdicts).containsExactly("trust n2");
     assertThat(b.verdicts).containsExactly("image", "trust n1");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"20, trust n1", "21, image"})
+  void anImageIsExposedAgainOnlyForAFurtherLoss(long seenAt, String verdict) {
+    b.syncs = 20;
+    run(100);
+    Incarnation lost = b.incarnation;
+    b.socket.clear();
+    b.syncs = 10;
+    b.start(98, new Incarnation(lost.disk(), 98));
+    run(2_200);
+    assertThat(b.verdicts).contains("image");
+
+    a.socket.clear();
+    b.socket.clear();
+    a.witnessed.note(a.peer, Milestone.of(2, lost, seenAt)); // As a peer has it that was away.
+    b.start(99, new Incarnation(lost.disk(), 99));
+    run(200);
+
+    assertThat(b.verdicts).containsExactly(verdict);
   }
 
   @Test
