@@ -29,7 +29,7 @@ Two guesses were wrong. One was that `Filled` could be trusted: [it could not](.
 |---|---|
 | Replacing or removing a node | The directory cannot tell a lost node from a live one, and a switch may be waiting for it |
 | A switch while a zone is leaving, and calling that zone back | The switch waits for the zone, whose new site may be dead |
-| `standby remove --force` in a switch | With both places lost, nothing else ends it |
+| `standby remove --force` in a switch, or before a discard | With both places lost, nothing else ends it |
 | A split within a fenced site | An undoing makes the child again from the parent's old data |
 
 This narrows a promise. Zones could move in and out once a site was fenced, and now wait for the discard.

@@ -52,6 +52,7 @@ final class SeedsTest {
       textBlock =
           """
           345,  a replica was ready before its admission was durable
+          818,  an image that had caught up was exposed again
           487,  a replica was ready before its admission was durable
           3782, a replica was ready before its admission was durable
           5733, a retry after the window shared a flight with its original

@@ -182,6 +182,7 @@ final class FailureDetectorTest implements Clock {
 
     a.socket.clear();
     b.socket.clear();
+    b.verdicts.clear();
     a.witnessed.note(a.peer, Milestone.of(2, lost, seenAt)); // As a peer has it that was away.
     b.start(99, new Incarnation(lost.disk(), 99));
     run(200);

@@ -75,6 +75,29 @@ final class RestoredMachineScenariosTest extends DeviceStory {
   @ParameterizedTest
   @ValueSource(ints = {0, 1_000})
   void twoImagesWithoutMemoryAreExposedByTheThirdAfterAPowerCut(int unreachableMillis) {
+    startTwoImagesOfWhichOneMissesTheThird();
+    story.runFor(ofMillis(unreachableMillis));
+    story.mend();
+    assertNoViewForms(A, B, C);
+
+    story.crash(A, B);
+    story.start(A, B);
+    assertNoViewForms(A, B, C);
+
+    assertThat(story.node(C).recover(0, Consent.TO_ANY_LOG)).isTrue();
+    story.runUntil("all serve", () -> Stream.of(A, B, C).allMatch(story::isReady));
+  }
+
+  @Test
+  @KnownIssue("a witness's evidence travels only to the image itself")
+  void anImageThatMissesTheThirdForLongerIsCountedAndATaskIsLost() {
+    startTwoImagesOfWhichOneMissesTheThird();
+    story.runFor(ofMillis(5_000));
+
+    assertThat(story.stateOf("x", A)).isEqualTo(TaskState.TASK_STATE_UNSPECIFIED);
+  }
+
+  private void startTwoImagesOfWhichOneMissesTheThird() {
     Node.Image ofA = story.node(A).image();
     Node.Image ofB = story.node(B).image();
     Interception toC = story.intercept(packets().to(C));
@@ -89,16 +112,6 @@ final class RestoredMachineScenariosTest extends DeviceStory {
     story.cut(B, C);
     story.cut(C, B);
     story.start(A, B, C);
-    story.runFor(ofMillis(unreachableMillis));
-    story.mend();
-    assertNoViewForms(A, B, C);
-
-    story.crash(A, B);
-    story.start(A, B);
-    assertNoViewForms(A, B, C);
-
-    assertThat(story.node(C).recover(0, Consent.TO_ANY_LOG)).isTrue();
-    story.runUntil("all serve", () -> Stream.of(A, B, C).allMatch(story::isReady));
   }
 
   @Test
