@@ -207,6 +207,7 @@ Start with [the flush](decisions/flush-and-primary-partition.md), [operation IDs
 - [A deep backlog, measured](measurements/deep-backlog.md)
 - [A standby behind a poor uplink](measurements/measured-standby.md)
 - [An independent check of 0.5.0's promises](measurements/independent-check-of-0.5.md)
+- [Checks and promises that 0.6.0 has changed](measurements/checks-changed-for-0.6.md)
 - [Every verb and bulk loads beside 0.4.0](measurements/every-verb-beside-0.4.md)
 - [Failovers, stampedes and overload, as measured before 0.2.0](measurements/measured-failover.md)
 - [Five hundred machines, with time to spare](measurements/a-thousand-machines.md)
@@ -254,9 +255,11 @@ Start with [the flush](decisions/flush-and-primary-partition.md), [operation IDs
 - [A node that a restore had left out kept an earlier release's cluster waiting](bugs/left-out-node-vetoed-a-restore.md)
 - [A node that a restore left out took groups' only copies](bugs/moves-to-a-node-left-out-of-a-restore.md)
 - [A node with a read-only directory started moved groups empty](bugs/empty-start-from-a-map-without-moves.md)
+- [A promoted site that lost its host too could not be restored](bugs/a-site-that-lost-both-places-could-not-be-restored.md)
 - [A promotion left out a group that was changing sides](bugs/a-promotion-left-out-a-group-that-was-changing-sides.md)
 - [A promotion lost more than its plan showed, and kept the plan's time](bugs/a-promotion-lost-more-than-its-plan-showed.md)
 - [A promotion removed the nodes that had the gap](bugs/promotion-removed-the-nodes-with-the-gap.md)
+- [A promotion took a copy for lost that had passed to its heir](bugs/promotion-missed-an-heir.md)
 - [A recovered directory could lose revocations, and use a version twice](bugs/recovering-the-directory.md)
 - [A recovered directory never learned what it had forgotten](bugs/directory-learns-back.md)
 - [A recovered group could serve before the directory had the operator's maps](bugs/group-recovered-ahead-of-the-files.md)
@@ -269,8 +272,10 @@ Start with [the flush](decisions/flush-and-primary-partition.md), [operation IDs
 - [A recovery passed over the surviving copy](bugs/recovery-passed-over-the-survivor.md)
 - [A recovery preferred a restored backup to a group's live history](bugs/restore-over-a-group-that-has-served.md)
 - [A recovery started groups empty without saying so](bugs/recovery-started-groups-empty.md)
+- [A recovery waited for ever on a low disk](bugs/recovery-waited-for-ever-on-a-low-disk.md)
 - [A recovery's plan left out the nodes that a group was moving to](bugs/recovery-left-out-a-moves-targets.md)
 - [A repeated `recover` gave up a moved zone whose last copy was being made](bugs/recover-missed-a-copy-under-way.md)
+- [A reply that was taken in a promotion's gap is made again](bugs/a-reply-taken-in-the-gap-is-made-again.md)
 - [A restore hid a Worker's predecessor](bugs/restore-hid-a-predecessor.md)
 - [A restore reordered held tasks, and dropped a running release](bugs/restore-and-held-tasks.md)
 - [A restore with the printed options deleted events](bugs/restore-deleted-events.md)
@@ -288,6 +293,7 @@ Start with [the flush](decisions/flush-and-primary-partition.md), [operation IDs
 - [After a second restore, a moved zone's live tasks were offered for import](bugs/live-tasks-were-offered-for-import.md)
 - [An empty replica kept a split's backup out, and the tasks were purged](bugs/empty-replica-kept-a-splits-backup-out.md)
 - [An old backup could not be restored where the host sets a collector](bugs/old-backup-and-the-hosts-collector.md)
+- [An undoing of a promotion applied an aborted operation](bugs/undoing-applied-an-aborted-operation.md)
 - [Every change hung after a promoted site got new machines](bugs/wait-hung-after-a-promoted-site-was-replaced.md)
 - [Fewer keepers deleted a lost site's last copies](bugs/fewer-keepers-deleted-the-last-copy.md)
 - [First nodes that were installed anew founded a second cluster](bugs/first-nodes-installed-anew.md)
@@ -301,6 +307,7 @@ Start with [the flush](decisions/flush-and-primary-partition.md), [operation IDs
 - [Putting back an outranked copy needed the consent to lose every task](bugs/putting-back-asked-to-lose-everything.md)
 - [Restoring a lost host took its guest back to the backup](bugs/restoring-a-host-took-its-guest-back.md)
 - [The directory could have two histories in one era](bugs/directory-shared-an-era.md)
+- [The steps for a lost site changed payloads, and cancelled orders](bugs/the-drill-changed-payloads-and-cancelled-orders.md)
 - [Tokens after a restore](bugs/tokens-after-a-restore.md)
 - [Two nodes that were replaced at their own addresses left groups beyond recovery](bugs/replaced-in-place-beyond-recovery.md)
 - [Two recoveries from one map give out the same numbers](bugs/second-recovery-from-one-map.md)
@@ -473,6 +480,7 @@ Start with [the flush](decisions/flush-and-primary-partition.md), [operation IDs
 - [Tables that an import misread](bugs/import-misreadings.md)
 - [Two imports of /dev/stdin refused each other](bugs/import-from-dev-stdin.md)
 - [`import` exited with 0 for rows that wait for a dead added step](bugs/import-overlooked-an-added-step.md)
+- [`import` still lost a second lock, in three more ways](bugs/import-missed-a-list-in-a-json-line.md)
 - [`import` took no lock, or a wrong one](bugs/import-missed-a-second-lock.md)
 
 ### Leases, sessions and time
@@ -483,6 +491,7 @@ Start with [the flush](decisions/flush-and-primary-partition.md), [operation IDs
 - [A deferral changed the order of a session's writes](bugs/deferral-reorders-a-session.md)
 - [A deferred holder loses its lease](bugs/deferred-holder-loses-its-lease.md)
 - [A flush lost seven seconds, and a copy outlived its 504](bugs/late-word-hid-an-outage-from-copies.md)
+- [A holder loses its task at another site's node that has long been cut off](bugs/holder-at-another-sites-cut-off-node.md)
 - [A holder lost its task at a node that had long been cut off](bugs/long-silent-node-ceased-to-count.md)
 - [A holder that a full disk refused lost its task](bugs/refused-holder-loses-its-lease.md)
 - [A lease ended in an outage, without its grace](bugs/lease-ends-in-an-outage.md)
@@ -677,6 +686,7 @@ Start with [the flush](decisions/flush-and-primary-partition.md), [operation IDs
 
 - [A client went back to a promoted site's old side](bugs/client-went-back-to-the-old-side.md)
 - [Clients never followed their site, in five ways](bugs/clients-never-followed-their-site.md)
+- [Python goes back to a promoted site's old nodes if they run 0.5.0](bugs/python-goes-back-to-old-nodes-of-the-last-release.md)
 
 ### The dashboard and alerts
 
@@ -717,6 +727,7 @@ Start with [the flush](decisions/flush-and-primary-partition.md), [operation IDs
 - [A worker's lock and a node's state were open to other users](bugs/files-open-to-other-users.md)
 - [After 100,000 revocations no more can be made](bugs/limit-of-revocations.md)
 - [An odd token, manifest or name was not answered in plain words](bugs/odd-tokens-manifests-and-names.md)
+- [An outer site's supervisor let out a zone of the site within it](bugs/outer-sites-resume-let-out-an-inner-zone.md)
 - [An upgraded node passed a limited token's claim to a node of 0.3.0](bugs/limited-claim-passed-to-an-old-node.md)
 - [Any certificate of the firm's authority could replace the map](bugs/another-hosts-certificate-changed-the-map.md)
 - [At level 1, a slow group never served a limited token's claim by id](bugs/limited-claims-in-a-slow-group.md)
@@ -746,6 +757,7 @@ Start with [the flush](decisions/flush-and-primary-partition.md), [operation IDs
 - [A Worker's renewals waited behind its completion's claim](bugs/renewals-waited-behind-next.md)
 - [A bad result during a failover ended a Java worker](bugs/bad-result-ended-a-java-worker.md)
 - [A busy Worker still held a recovered task unawares](bugs/busy-worker-held-a-task-unawares.md)
+- [A child that ran its own Worker shed its parent's mark](bugs/a-childs-worker-shed-its-mark.md)
 - [A connected Worker drove through a quarantine](bugs/worker-drove-through-a-quarantine.md)
 - [A handler that was cancelled by other code ran without limit](bugs/stop-that-nobody-ordered.md)
 - [A handler's thread drove on beside the task's next run](bugs/ended-run-passed-its-checks.md)
