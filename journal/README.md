@@ -229,6 +229,7 @@ Start with [the flush](decisions/flush-and-primary-partition.md), [operation IDs
 - [The seeds that were run for 0.5.0](measurements/seeds-for-0.5.md)
 - [Throughput, cost and disk, as measured before 0.2.0](measurements/measured-performance.md)
 - [What a saturated cluster waits for](measurements/what-saturation-waits-for.md)
+- [What the first fixes of 0.6.0 cost in speed](measurements/cost-of-the-first-fixes-of-0.6.md)
 - [What the fixes of 0.4.0 cost](measurements/cost-of-the-fixes.md)
 - [Where the time goes](measurements/where-the-time-goes.md)
 - [Which tests stand behind each promise](measurements/tests-by-promise.md)
