@@ -92,7 +92,7 @@ final class RestoredMachineScenariosTest extends DeviceStory {
   @KnownIssue("a witness's evidence travels only to the image itself")
   void anImageThatMissesTheThirdForLongerIsCountedAndATaskIsLost() {
     startTwoImagesOfWhichOneMissesTheThird();
-    story.runFor(ofMillis(5_000));
+    story.runFor(ofSeconds(5));
 
     assertThat(story.stateOf("x", A)).isEqualTo(TaskState.TASK_STATE_UNSPECIFIED);
   }
