@@ -13,3 +13,7 @@ Found by a model that tested certificates, tokens and bad input.
 **Cost.** It takes up to a minute and a call's timeout. A change that may have been sent still ends as unknown, and a call without a timeout still waits.
 
 **Tests.** `StandbySiteTest.aTokenThatTheStandbyRefusesIsWhyACallMissesItsDeadline`, and its twin in `test_standby_site.py`.
+
+## A refusal between two calls
+
+`StandbySiteTest` failed once, in a full run. The standby can be asked just as a call ends. Its refusal then belongs to no call, and counted as an answer, so the next question came 30 to 60 s later. A node that has rejected the Java client now counts as unanswered, and the next is asked after 5 s. The test is unchanged.

@@ -36,7 +36,7 @@ final class StandbySite {
 
     void askIfDue(long now) {
       boolean isUnanswered =
-          asked != null && asked.heardAt() < askedAt && now - askedAt >= PATIENCE_MILLIS;
+          asked != null && !hasAnswered(asked) && now - askedAt >= PATIENCE_MILLIS;
       if (dueAt == EventLoop.NEVER) {
         dueAt = now + ThreadLocalRandom.current().nextLong(EARLIEST_MILLIS, LATEST_MILLIS);
       } else if (now >= dueAt || isUnanswered) {
@@ -48,6 +48,11 @@ final class StandbySite {
           asked.ping();
         }
       }
+    }
+
+    /** A refusal of the token counts only for the calls under way, and there may have been none. */
+    private boolean hasAnswered(Link node) {
+      return node.heardAt() >= askedAt && node.rejections() == 0;
     }
 
     void stop() {
