@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.viewq.admin.Directories;
 import io.viewq.admin.ExitCode;
+import io.viewq.admin.nodes.Nodes;
 import io.viewq.admin.text.Json;
 import io.viewq.cli.CommandTest.Outcome;
 import io.viewq.cluster.topology.Fences;
@@ -108,11 +109,18 @@ class GapTest extends InProcessClusterScenario {
         "--site-groups=1",
         "--sites=-,hq,wh01,wh01",
         "--keep-events=1s");
+    enqueue("kept", "urgent", "withdrawn");
+    long enqueuedNanos = System.nanoTime();
     cluster.enqueue("wh01-freezer");
     viewq("zone move wh01-freezer");
     viewq("cluster wait");
-    enqueue("kept", "urgent", "withdrawn");
+    // Only a task from before COMPLETE-AT is listed as ended, and that errs early by as long as the
+    // keeper takes to answer.
+    await(() -> System.nanoTime() - enqueuedNanos > Nodes.TIMEOUT.multipliedBy(2).toNanos());
     addStandby();
+    // The keeper's note of that time is on its disk once a later entry is.
+    enqueue("also-kept");
+    awaitCopied();
     Topology map = cluster.mapAt(1);
     int parent = map.replicasOf(map.zones().groupOf("wh01")).getFirst().number();
     int child = map.replicasOf(map.zones().groupOf("wh01-freezer")).getFirst().number();
@@ -252,10 +260,14 @@ class GapTest extends InProcessClusterScenario {
         .asString();
   }
 
-  /** Returns once it has all that was acknowledged before. */
   private void addStandby() throws Exception {
-    long nanos = System.nanoTime();
     viewq("standby add wh01 --at=hq --mbit=8");
+    awaitCopied();
+  }
+
+  /** Waits until the standby has all that was acknowledged before this call. */
+  private void awaitCopied() throws Exception {
+    long nanos = System.nanoTime();
     await(
         () -> {
           long sinceMillis = Duration.ofNanos(System.nanoTime() - nanos).toMillis();
