@@ -52,6 +52,7 @@
         <include>examples/**</include>
         <include>group/src/test/java/io/viewq/group/example/CounterHost.java</include>
         <include>group/src/test/java/io/viewq/group/example/ReplicatedCounter.java</include>
+        <include>journal/**</include>
         <include>monitoring/alerts.yml</include>
         <include>monitoring/grafana.json</include>
         <include>protocol/src/main/protobuf/viewq.proto</include>

@@ -94,6 +94,8 @@ def main() -> None:
     with connect() as client, contextlib.suppress(KeyboardInterrupt):
         try:
             arguments.pop("run")(client.zone(arguments.pop("zone")), **arguments)
+        except viewq.EventsExpiredError as error:
+            sys.exit(f"{error} Name a new file, which will begin with the oldest event.")
         except (viewq.ViewqError, sqlite3.Error) as error:
             sys.exit(str(error))
 

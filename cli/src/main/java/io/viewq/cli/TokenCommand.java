@@ -14,6 +14,8 @@ import io.viewq.cluster.security.TokenGrant;
 import io.viewq.cluster.security.TokenIssuer;
 import java.io.IOException;
 import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -103,6 +105,9 @@ final class TokenCommand implements Callable<Integer> {
         FiledCluster.in(
             directory, warning -> Terminal.complain(spec.commandLine().getErr(), warning));
     requireChoiceOfZones(cluster);
+    if (file.filter(it -> Files.exists(it, LinkOption.NOFOLLOW_LINKS)).isPresent()) {
+      throw isTaken(file.get()); // Before the tokens are listed as issued.
+    }
     List<TokenGrant> grants = names.stream().map(name -> grantFor(name, cluster)).toList();
     String tokens =
         grants.parallelStream().map(issuer::issue).collect(Collectors.joining("\n", "", "\n"));
@@ -160,7 +165,11 @@ final class TokenCommand implements Callable<Integer> {
     try {
       SecretFiles.write(file, tokens);
     } catch (FileAlreadyExistsException _) {
-      throw usage(file + " exists; choose another, or remove it");
+      throw isTaken(file);
     }
+  }
+
+  private static CommandException isTaken(Path file) {
+    return usage(file + " exists; choose another, or remove it");
   }
 }

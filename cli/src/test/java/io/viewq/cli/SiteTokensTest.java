@@ -37,6 +37,8 @@ class SiteTokensTest extends InProcessClusterScenario {
     assertRefused(token("--role=device --site=wh01 --all-zones"), "only one of");
     assertRefused(token("--role=device --all-zones=false"), "--all-zones");
     assertRefused(token("--role=device --site=wh03"), "only of wh01, wh02");
+    assertRefused(
+        token("--role=device --site=wh01 --out=" + cluster.files().resolve("ca.pem")), "exists");
     assertThat(cluster.files().resolve("issued.tsv")).doesNotExist();
   }
 
