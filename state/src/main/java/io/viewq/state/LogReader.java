@@ -35,6 +35,16 @@ public final class LogReader {
     return message.hasRemaining() && versionOf(message) != null;
   }
 
+  /** Returns the share that an {@link Ordered.Zones} asks for. Others give null, and cheaply. */
+  public static @Nullable ZoneSet zonesWantedBy(ByteBuffer message) {
+    return message.remaining() > 1
+            && message.get(message.position() + 1) == LogMessage.ZONES
+            && isInKnownFormat(message)
+            && new LogReader().read(message) instanceof Ordered.Zones zones
+        ? zones.wanted()
+        : null;
+  }
+
   /**
    * A malformed message gives null, on every replica alike. One in another format must stop the
    * replica, since others may be able to read it. A write is valid until the next call.

@@ -1,6 +1,7 @@
 package io.viewq.storage;
 
 import io.viewq.rows.DiskRoom;
+import io.viewq.storage.disk.CopyRoom;
 
 /** How much room a node's disk has. It is cheap to ask, on any thread. */
 public interface DiskSpace {
@@ -25,6 +26,9 @@ public interface DiskSpace {
 
   /** Whether the node's own store takes much of the disk, rather than other programs' files. */
   boolean isStoreLarge();
+
+  /** Returns what must be asked before any whole copy of a group. */
+  CopyRoom copyRoom();
 
   /** Returns the room of a group that needs this disk, and another that has that shortage. */
   DiskRoom roomOf(int group, int otherShortage);

@@ -3,6 +3,7 @@ package io.viewq.storage;
 import io.viewq.group.Checkpoint;
 import io.viewq.group.detector.PeerMilestones;
 import io.viewq.rows.Store;
+import io.viewq.storage.disk.CopyRoom;
 import io.viewq.storage.store.Forks;
 import java.io.IOException;
 import java.util.List;
@@ -49,19 +50,11 @@ public interface NodeDisk {
    * Makes a durable copy of a group, and returns where it is, for people. It fails rather than fill
    * the disk.
    *
+   * @param room is reserved first
    * @param undelivered the log's entries that follow the state
    */
   CompletableFuture<String> setAside(
-      int group, OutrankedCopies.Filler state, List<byte[]> undelivered);
-
-  /**
-   * Like {@link #setAside}, but may take as much of the reserve as a state transfer. The group may
-   * be waiting for this replica, and none of its tasks can be worked off until it serves.
-   */
-  default CompletableFuture<String> setReplicaAside(
-      int group, OutrankedCopies.Filler state, List<byte[]> undelivered) {
-    return setAside(group, state, undelivered);
-  }
+      int group, CopyRoom.Request room, OutrankedCopies.Filler state, List<byte[]> undelivered);
 
   /**
    * Returns the latest {@linkplain io.viewq.group.Split#isBackup backup} of each group that has

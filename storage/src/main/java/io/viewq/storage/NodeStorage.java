@@ -6,6 +6,7 @@ import io.viewq.group.Checkpoint;
 import io.viewq.group.Clock;
 import io.viewq.group.detector.PeerMilestones;
 import io.viewq.rows.Store;
+import io.viewq.storage.disk.CopyRoom;
 import io.viewq.storage.disk.Disk;
 import io.viewq.storage.disk.IoThreads;
 import io.viewq.storage.disk.RealDisk;
@@ -175,17 +176,9 @@ public final class NodeStorage implements NodeDisk, AutoCloseable {
 
   @Override
   public CompletableFuture<String> setAside(
-      int group, OutrankedCopies.Filler state, List<byte[]> undelivered) {
+      int group, CopyRoom.Request room, OutrankedCopies.Filler state, List<byte[]> undelivered) {
     return outranked
-        .add(group, state, undelivered, space::isNearItsReserve)
-        .thenApply(Path::toString);
-  }
-
-  @Override
-  public CompletableFuture<String> setReplicaAside(
-      int group, OutrankedCopies.Filler state, List<byte[]> undelivered) {
-    return outranked
-        .add(group, state, undelivered, () -> !space.hasRoomForSnapshot(0))
+        .add(group, state, undelivered, () -> space.copyRoom().reserve(room))
         .thenApply(Path::toString);
   }
 

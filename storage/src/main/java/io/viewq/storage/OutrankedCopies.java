@@ -5,6 +5,7 @@ import io.viewq.group.Journal;
 import io.viewq.group.Snapshot;
 import io.viewq.group.Split;
 import io.viewq.rows.Store;
+import io.viewq.storage.disk.CopyRoom.Reservation;
 import io.viewq.storage.disk.DiskFullException;
 import io.viewq.storage.disk.RealDisk;
 import io.viewq.storage.identity.Witness;
@@ -25,8 +26,8 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -76,11 +77,16 @@ public final class OutrankedCopies implements Closeable {
    * Makes a durable copy of a group, and returns where it is. It fails rather than fill the disk.
    *
    * @param undelivered the log's entries that follow the state
-   * @param lacksRoom whether the disk has got as full as this copy may make it
+   * @param room reserves room once it is this copy's turn, or throws
    */
   public CompletableFuture<Path> add(
-      int group, Filler state, List<byte[]> undelivered, BooleanSupplier lacksRoom) {
-    return onThread(() -> copy(group, state, undelivered, lacksRoom));
+      int group, Filler state, List<byte[]> undelivered, Supplier<Reservation> room) {
+    return onThread(
+        () -> {
+          try (Reservation reserved = room.get()) {
+            return copy(group, state, undelivered, reserved);
+          }
+        });
   }
 
   /** Gives a reader the latest of the group's {@link SetAsideBackups}, which stays where it is. */
@@ -123,11 +129,8 @@ public final class OutrankedCopies implements Closeable {
         thread);
   }
 
-  private Path copy(int group, Filler state, List<byte[]> undelivered, BooleanSupplier lacksRoom)
+  private Path copy(int group, Filler state, List<byte[]> undelivered, Reservation room)
       throws IOException {
-    if (lacksRoom.getAsBoolean()) {
-      throw new DiskFullException(SetAside.DIRECTORY);
-    }
     if (place == null || !home.exists(place) || groupsInPlace.contains(group)) {
       place = SetAside.createPlace(home, Layout.CONTENTS);
       groupsInPlace.clear();
@@ -152,7 +155,7 @@ public final class OutrankedCopies implements Closeable {
                       host))
               .log();
       // Without ample room all goes straight to files, which a failure frees at once.
-      stores.stores().takeSnapshotsWhile(_ -> !isClosed && !lacksRoom.getAsBoolean(), () -> false);
+      stores.stores().takeSnapshotsWhile(it -> !isClosed && room.allowsMoreAfter(it), () -> false);
       Store store = stores.stores().store(group);
       state.fill(store);
       stores.stores().flush().join();

@@ -2,6 +2,7 @@ package io.viewq.storage;
 
 import io.viewq.rows.DiskRoom;
 import io.viewq.rows.Growth;
+import io.viewq.storage.disk.CopyRoom;
 import io.viewq.storage.disk.Disk;
 import io.viewq.storage.log.SharedLog;
 import io.viewq.storage.store.Reclaimer;
@@ -49,6 +50,9 @@ public final class SpaceWatch implements DiskSpace, Closeable {
   /** A split's copy stops this far short of a low disk, which is a few of its steps. */
   private static final long COPY_MARGIN_BYTES = 8 << 20;
 
+  /** A standby stops this far short of a low disk, or half of its reserve if that is less. */
+  private static final long MOST_STANDBY_MARGIN_BYTES = 1L << 30;
+
   /** A store that takes less than this part of a full disk is not what has filled it. */
   private static final int CULPRIT_SHARE = 4;
 
@@ -66,6 +70,7 @@ public final class SpaceWatch implements DiskSpace, Closeable {
   private final RocksStores stores;
   private final Reserve reserve;
   private final Headroom headroom;
+  private final CopyRoom copyRoom;
   private final AtomicLong inFlightBytes = new AtomicLong();
   private final AtomicInteger dropsUnderWay = new AtomicInteger();
   private long roundsRationed;
@@ -82,7 +87,8 @@ public final class SpaceWatch implements DiskSpace, Closeable {
     this.reserve = Reserve.ofDisk(disk.totalBytes());
     this.last = measure();
     stores.takeSnapshotsWhile(this::hasRoomForSnapshot, () -> roomBytes() > 2 * reserve.bytes());
-    stores.copyAheadWhile(() -> spareBytes() > COPY_MARGIN_BYTES);
+    this.copyRoom = new CopyRoom(this::roomBytesFor, stores::storedBytes);
+    stores.reserveForksIn(copyRoom);
     judge();
   }
 
@@ -188,7 +194,21 @@ public final class SpaceWatch implements DiskSpace, Closeable {
     return measure().roomBytes() - reserve.bytes();
   }
 
-  boolean hasRoomForSnapshot(long receivedBytes) {
+  @Override
+  public CopyRoom copyRoom() {
+    return copyRoom;
+  }
+
+  private long roomBytesFor(CopyRoom.Purpose purpose) {
+    return roomBytes()
+        - switch (purpose) {
+          case RECOVERY -> reserve.snapshotStopBytes(last.store().fileBytes());
+          case SPLIT -> lowBytes() + COPY_MARGIN_BYTES;
+          case STANDBY -> lowBytes() + Math.min(MOST_STANDBY_MARGIN_BYTES, lowBytes() / 2);
+        };
+  }
+
+  private boolean hasRoomForSnapshot(long receivedBytes) {
     return roomBytes() > reserve.snapshotStopBytes(last.store().fileBytes() + receivedBytes);
   }
 

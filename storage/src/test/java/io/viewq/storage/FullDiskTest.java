@@ -14,6 +14,8 @@ import io.viewq.rows.Growth;
 import io.viewq.rows.Store;
 import io.viewq.rows.Table;
 import io.viewq.rows.UndoLog;
+import io.viewq.storage.disk.CopyRoom.Purpose;
+import io.viewq.storage.disk.CopyRoom.Request;
 import io.viewq.storage.disk.DiskFullException;
 import io.viewq.storage.disk.RealDisk;
 import io.viewq.storage.identity.DiskCondition;
@@ -465,13 +467,19 @@ class FullDiskTest {
                     RealNode.checkpointAt(1),
                     rows -> rows.put(Table.ROWS, new byte[1], new byte[1]));
         leaveFree(node, Path.of(args[0], "ballast"), DISK_BYTES / 5);
-        assertThatThrownBy(node.storage.setAside(0, state, List.of())::join)
+        assertThatThrownBy(
+                node.storage.setAside(0, new Request(Purpose.STANDBY, 0), state, List.of())::join)
             .hasRootCauseInstanceOf(DiskFullException.class);
-        assertThat(Path.of(node.storage.setReplicaAside(0, state, List.of()).join()))
+        assertThat(
+                Path.of(
+                    node.storage
+                        .setAside(0, new Request(Purpose.RECOVERY, 0), state, List.of())
+                        .join()))
             .isNotEmptyDirectory();
 
         leaveFree(node, Path.of(args[0], "more"), DISK_BYTES / 128);
-        assertThatThrownBy(node.storage.setReplicaAside(1, state, List.of())::join)
+        assertThatThrownBy(
+                node.storage.setAside(1, new Request(Purpose.RECOVERY, 1), state, List.of())::join)
             .hasRootCauseInstanceOf(DiskFullException.class);
       }
     }

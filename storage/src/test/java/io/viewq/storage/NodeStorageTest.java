@@ -11,6 +11,8 @@ import io.viewq.group.Snapshot;
 import io.viewq.group.Split;
 import io.viewq.rows.Store;
 import io.viewq.rows.Table;
+import io.viewq.storage.disk.CopyRoom.Purpose;
+import io.viewq.storage.disk.CopyRoom.Request;
 import io.viewq.storage.disk.DamageException;
 import io.viewq.storage.identity.DiskCondition;
 import io.viewq.storage.identity.MappedWitness;
@@ -48,7 +50,11 @@ class NodeStorageTest {
         Split.checkpointOfBackup(new Seed(1, 1, 1, 1, 1).checkpointFor(List.of(owner.node())));
     try (RealNode node = start()) {
       node.storage
-          .setAside(0, it -> it.write(backup, rows -> rows.put(Table.ROWS, KEY, KEY)), List.of())
+          .setAside(
+              0,
+              new Request(Purpose.RECOVERY, 0),
+              it -> it.write(backup, rows -> rows.put(Table.ROWS, KEY, KEY)),
+              List.of())
           .join();
 
       Consumer<Store> refusal =

@@ -4,6 +4,7 @@ import io.viewq.group.Application;
 import io.viewq.group.AwakeClock;
 import io.viewq.group.Checkpoint;
 import io.viewq.group.Clock;
+import io.viewq.group.DeliveryGate;
 import io.viewq.group.EntryMemory;
 import io.viewq.group.ForwardingJournal;
 import io.viewq.group.Group;
@@ -338,8 +339,21 @@ public final class Copy implements Group {
     deliver();
   }
 
+  /** Sets what may keep an entry from the application. Call it before the thread's next task. */
+  public void setDeliveryGate(DeliveryGate gate) {
+    deliverer.setGate(gate);
+  }
+
+  /** Returns what its next entry waits for. */
+  public Optional<DeliveryGate.Obstacle> obstacle() {
+    return deliverer.obstacle();
+  }
+
   /** Call it a few times a second. */
   public void tick() {
+    if (obstacle().isPresent()) {
+      deliver();
+    }
     if (!isClosed
         && (savedCompleteAtMillis.isEmpty()
             || clock.monotonicMillis() - savedAtMillis >= SAVE_MILLIS)

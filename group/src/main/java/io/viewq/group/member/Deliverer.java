@@ -4,6 +4,7 @@ import io.viewq.group.Application;
 import io.viewq.group.AwakeClock;
 import io.viewq.group.Checkpoint;
 import io.viewq.group.Delivery;
+import io.viewq.group.DeliveryGate;
 import io.viewq.group.Invariant;
 import io.viewq.group.MemoryPool;
 import io.viewq.group.Tuning;
@@ -17,6 +18,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.zip.CRC32C;
 
@@ -46,6 +48,8 @@ public final class Deliverer {
   private long savedIndex;
   private long unappliedBytes;
   private long limitBytes = Long.MAX_VALUE;
+  private DeliveryGate gate = DeliveryGate.OPEN;
+  private Optional<DeliveryGate.Obstacle> obstacle = Optional.empty();
   private boolean reading;
   private boolean paused;
 
@@ -107,6 +111,20 @@ public final class Deliverer {
     limitBytes = bytes;
   }
 
+  public void setGate(DeliveryGate next) {
+    gate = next;
+  }
+
+  /** Returns what the next entry waited for when it was last tried. */
+  public Optional<DeliveryGate.Obstacle> obstacle() {
+    return obstacle;
+  }
+
+  /** Whether the next entry may wait until an operator acts. */
+  public boolean isBlocked() {
+    return obstacle.isPresent() && obstacle.get().isLasting();
+  }
+
   public void deliver() {
     while (!paused
         && !reading
@@ -114,17 +132,34 @@ public final class Deliverer {
         && unappliedBytes < Math.min(tuning.windowBytes(), limitBytes)) {
       long next = delivered.index() + 1;
       if (!readAhead.isEmpty()) {
-        deliver(readAhead.remove());
+        List<ByteBuffer> messages = messagesOf(readAhead.element());
+        if (mustWait(messages)) {
+          return;
+        }
+        deliver(readAhead.remove(), messages);
       } else if (!log.isInMemory(next)) {
         read(next);
         return;
       } else if (memory.askFor(log.entry(next).heapBytes())) {
+        List<ByteBuffer> messages = messagesOf(log.entry(next));
+        if (mustWait(messages)) {
+          return;
+        }
         memory.take(log.entry(next).heapBytes());
-        deliver(log.entry(next));
+        deliver(log.entry(next), messages);
       } else {
         return;
       }
     }
+  }
+
+  private static List<ByteBuffer> messagesOf(Entry entry) {
+    return entry instanceof Entry.Messages it ? it.bundle().messages() : List.of();
+  }
+
+  private boolean mustWait(List<ByteBuffer> messages) {
+    obstacle = gate.obstacleTo(messages);
+    return obstacle.isPresent();
   }
 
   private void read(long index) {
@@ -143,7 +178,7 @@ public final class Deliverer {
             });
   }
 
-  private void deliver(Entry entry) {
+  private void deliver(Entry entry, List<ByteBuffer> messages) {
     long index = delivered.index() + 1;
     long timeMillis = entry.stamp().timeMillis();
     long digest = digestWith(entry);
@@ -153,7 +188,6 @@ public final class Deliverer {
     unappliedBytes += entry.size();
     switch (entry) {
       case Entry.Messages(_, Bundle bundle, _) -> {
-        List<ByteBuffer> messages = bundle.messages();
         delivered = delivered.afterMessages(messages.size(), timeMillis, digest);
         application.deliver(new Delivery(bundle.node(), isOwn.test(bundle), messages, delivered));
       }
@@ -211,6 +245,7 @@ public final class Deliverer {
     savedIndex = checkpoint.index();
     readAhead.forEach(entry -> memory.giveBack(entry.heapBytes()));
     readAhead.clear();
+    obstacle = Optional.empty();
   }
 
   /** Whether delivery has reached the sequencer's stable index, or where that was a moment ago. */
@@ -229,7 +264,7 @@ public final class Deliverer {
    * far behind with what it was given. A window of small entries can be minutes of work.
    */
   public boolean lags() {
-    return goalIndex == Long.MAX_VALUE || unappliedMillis() > LAG_MILLIS;
+    return goalIndex == Long.MAX_VALUE || unappliedMillis() > LAG_MILLIS || isBlocked();
   }
 
   /** Returns for how long the application has had the oldest entry that it has yet to apply. */

@@ -3,6 +3,7 @@ package io.viewq.group.replica;
 import io.viewq.group.Application;
 import io.viewq.group.Assignment;
 import io.viewq.group.Checkpoint;
+import io.viewq.group.DeliveryGate;
 import io.viewq.group.Epoch;
 import io.viewq.group.Group;
 import io.viewq.group.GroupConfig;
@@ -83,6 +84,7 @@ public final class Replica implements Group {
   private final StableNotes stableNotes;
 
   private CompletableFuture<Void> foundingRecorded = CompletableFuture.completedFuture(null);
+  private boolean isDiskRefusing;
   private @Nullable RouteToSequencer route;
   private @Nullable Phase routedPhase;
 
@@ -250,7 +252,7 @@ public final class Replica implements Group {
     local.awake().tick();
     steadyRoute = null;
     crossCheck.tick();
-
+    refuseEntries(isDiskRefusing);
     donor.tick();
     receiver.tick();
     phaseMachine.tick(deliverer.lags());
@@ -584,7 +586,14 @@ public final class Replica implements Group {
    * needs in order to {@link #withdraw}.
    */
   public void refuseEntries(boolean refuse) {
-    local.log().setRefusesEntries(refuse);
+    isDiskRefusing = refuse;
+    // Entries behind one that cannot be delivered would pin the node's log.
+    local.log().setRefusesEntries(refuse || deliverer.isBlocked());
+  }
+
+  /** Sets what may keep an entry from the application. Call it before the first {@link #drain}. */
+  public void setDeliveryGate(DeliveryGate gate) {
+    deliverer.setGate(gate);
   }
 
   /**

@@ -123,6 +123,9 @@ final class StatusReporter {
     if (receiver.isActive()) {
       return "a state transfer";
     }
+    if (deliverer.isBlocked() && !(phase instanceof Departed)) {
+      return deliverer.obstacle().orElseThrow().waitingFor();
+    }
     return switch (phase) {
       case Following _ when deliverer.unappliedMillis() > LONGEST_APPLY_LAG_MILLIS ->
           "its node to apply what it has been given";

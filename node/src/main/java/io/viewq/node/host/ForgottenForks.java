@@ -12,6 +12,8 @@ import io.viewq.group.Split;
 import io.viewq.group.Status;
 import io.viewq.rows.Store;
 import io.viewq.state.zones.ZonesRow;
+import io.viewq.storage.disk.CopyRoom;
+import java.io.UncheckedIOException;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -195,7 +197,16 @@ final class ForgottenForks {
     Snapshot rows = node.storage().store(from).snapshot();
     Restore copy = target.restore(rows.checkpoint());
     CompletableFuture<Void> written = new CompletableFuture<>();
-    writeRest(rows, copy, written);
+    try {
+      // A group is waiting for those rows, or for their number.
+      CopyRoom.Request request = new CopyRoom.Request(CopyRoom.Purpose.RECOVERY, from);
+      CopyRoom.Reservation room = node.storage().space().copyRoom().reserve(request);
+      var _ = written.whenComplete((_, _) -> room.close());
+      writeRest(rows, copy, written);
+    } catch (UncheckedIOException e) {
+      copy.abandon();
+      written.completeExceptionally(e);
+    }
     whenSaved(
         from,
         rows,
@@ -247,7 +258,11 @@ final class ForgottenForks {
         group,
         rows,
         node.storage()
-            .setAside(first, copy -> rows.copyTo(copy.restore(rows.checkpoint())), List.of()),
+            .setAside(
+                first,
+                new CopyRoom.Request(CopyRoom.Purpose.SPLIT, group),
+                copy -> rows.copyTo(copy.restore(rows.checkpoint())),
+                List.of()),
         place ->
             LOG.error(
                 "this node had a group {} from {}, and its zones go on without it. Its tasks may be"

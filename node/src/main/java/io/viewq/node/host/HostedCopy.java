@@ -5,6 +5,7 @@ import io.viewq.cluster.topology.GroupSplit;
 import io.viewq.group.Application;
 import io.viewq.group.Checkpoint;
 import io.viewq.group.Delivery;
+import io.viewq.group.DeliveryGate.Obstacle;
 import io.viewq.group.Group;
 import io.viewq.group.Restore;
 import io.viewq.group.Snapshot;
@@ -21,6 +22,8 @@ import io.viewq.service.ApplyFailure;
 import io.viewq.service.Dispatcher;
 import io.viewq.state.DispatchConfig;
 import io.viewq.state.levels.LevelSource;
+import io.viewq.state.zones.ZoneSplit;
+import io.viewq.storage.disk.CopyRoom;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -50,6 +53,7 @@ public final class HostedCopy implements KeptCopy {
   private final CopyZones zones;
   private final Store store;
   private final Copy copy;
+  private final ForkGate forkGate;
   private final AtomicBoolean isTickDue = new AtomicBoolean();
 
   private volatile int level;
@@ -58,11 +62,17 @@ public final class HostedCopy implements KeptCopy {
   private boolean isHeld;
   private @Nullable CompletableFuture<Void> settingAside;
   private long setAsideAtMillis;
+
+  /** A transfer that begins again need not set the same state aside again. */
+  private CompletableFuture<Void> lastSetAside = CompletableFuture.completedFuture(null);
+
+  private @Nullable Checkpoint lastSetAsideAt;
   private Optional<Charge> charge = Optional.empty();
 
   HostedCopy(
       DispatchConfig config,
       CopyZones zones,
+      Function<ZoneSplit, Optional<ForkGate.Due>> dueForks,
       OptionalLong completeAtMillis,
       Optional<Copy.FromReplica> fromReplica,
       HostContext node,
@@ -92,6 +102,12 @@ public final class HostedCopy implements KeptCopy {
             completeAtMillis,
             fromReplica,
             zones.firstPosition());
+    this.forkGate = new ForkGate(group, node.storage().forks(), zones::owned, dueForks);
+    copy.setDeliveryGate(forkGate);
+  }
+
+  ForkGate forkGate() {
+    return forkGate;
   }
 
   @Override
@@ -132,7 +148,12 @@ public final class HostedCopy implements KeptCopy {
   public Optional<String> obstacle() {
     return Optional.ofNullable(failure)
         .map(it -> "it failed to apply position %d (%s)".formatted(it.position(), it.cause()))
-        .or(() -> nodeObstacle);
+        .or(() -> nodeObstacle)
+        .or(
+            () ->
+                copy.obstacle()
+                    .filter(Obstacle::isLasting)
+                    .map(it -> "it waits for " + it.waitingFor()));
   }
 
   @Override
@@ -163,12 +184,27 @@ public final class HostedCopy implements KeptCopy {
   }
 
   @Override
+  public CopyRoom room() {
+    return node.storage().space().copyRoom();
+  }
+
+  @Override
   public CompletableFuture<Void> setAside(String why) {
+    if (lastSetAside.isCompletedExceptionally() || !copy.delivered().equals(lastSetAsideAt)) {
+      lastSetAsideAt = copy.delivered();
+      lastSetAside = setAsideAgain(why);
+    }
+    return lastSetAside;
+  }
+
+  private CompletableFuture<Void> setAsideAgain(String why) {
+    CopyRoom.Request room = new CopyRoom.Request(CopyRoom.Purpose.STANDBY, group);
     return copy.snapshot()
         .thenCompose(
             state ->
                 node.storage()
-                    .setAside(group, to -> state.copyTo(to.restore(state.checkpoint())), List.of())
+                    .setAside(
+                        group, room, to -> state.copyTo(to.restore(state.checkpoint())), List.of())
                     .whenComplete((_, _) -> state.close()))
         .thenAccept(
             place ->

@@ -64,6 +64,7 @@ public final class HostedGroup {
   private final HeardStatus standing;
   private final Dispatcher dispatcher;
   private final MapZones zones;
+  private final ForkGate forkGate;
   private final ReplicaHost replica;
 
   private volatile Checkpoint delivered = Checkpoint.ORIGIN;
@@ -110,6 +111,8 @@ public final class HostedGroup {
     node.directory().revocations().ifPresent(dispatcher::setRevocationSource);
     this.toDispatcher = new ToDispatcher(dispatcher, strand, thread, views, flushes, standing);
     this.replica = new ReplicaHost(group, replicaConfig, node, thread, toDispatcher);
+    this.forkGate = zones.newForkGate();
+    replica.peek().setDeliveryGate(forkGate);
     dispatcher.onFailure(cause -> stop(node, cause));
   }
 
@@ -167,6 +170,11 @@ public final class HostedGroup {
   /** Whether the replica's state is from after that split of its group. */
   boolean hasPassed(GroupSplit split) {
     return zones.owned().has(split.version());
+  }
+
+  /** For the ordering thread. */
+  ForkGate forkGate() {
+    return forkGate;
   }
 
   /** Whether its state has the very split with that version. */

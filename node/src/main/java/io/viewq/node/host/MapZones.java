@@ -146,6 +146,11 @@ final class MapZones implements ZoneSource {
     tap.owns(group, position, zones);
   }
 
+  /** Returns a gate for the entries that would call {@link #fork} or {@link #forkBackup}. */
+  ForkGate newForkGate() {
+    return new ForkGate(group, disk.forks(), this::owned, split -> splitter.dueFork(group, split));
+  }
+
   /** Returns the replica's share, as far as it has applied. For any thread. */
   ZoneSet owned() {
     return owned;

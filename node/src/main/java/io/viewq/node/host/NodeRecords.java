@@ -10,6 +10,7 @@ import io.viewq.node.directory.Register;
 import io.viewq.rows.Store;
 import io.viewq.state.tasks.WallClock;
 import io.viewq.storage.OutrankedCopies.Filler;
+import io.viewq.storage.disk.CopyRoom;
 import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
@@ -75,7 +76,7 @@ record NodeRecords(HostContext node, int group) implements HostRecords {
           }
         };
     return node.storage()
-        .setReplicaAside(group, listing, entries)
+        .setAside(group, room(), listing, entries)
         .whenComplete(this::report)
         .thenAccept(_ -> {});
   }
@@ -83,9 +84,13 @@ record NodeRecords(HostContext node, int group) implements HostRecords {
   private CompletableFuture<Void> copyAside(
       Snapshot state, List<byte[]> undelivered, BiConsumer<String, Throwable> report) {
     return node.storage()
-        .setReplicaAside(group, store -> copy(state, store), undelivered)
+        .setAside(group, room(), store -> copy(state, store), undelivered)
         .whenComplete(report)
         .thenAccept(_ -> {});
+  }
+
+  private CopyRoom.Request room() {
+    return new CopyRoom.Request(CopyRoom.Purpose.RECOVERY, group);
   }
 
   @Override

@@ -15,7 +15,8 @@ import io.viewq.node.standby.StandbyWork;
 import io.viewq.rows.Changes;
 import io.viewq.service.Dispatcher;
 import io.viewq.state.DispatchConfig;
-import io.viewq.storage.DiskSpace;
+import io.viewq.state.zones.ZoneSplit;
+import io.viewq.storage.disk.CopyRoom.Purpose;
 import io.viewq.storage.store.Forks;
 import java.util.HashSet;
 import java.util.List;
@@ -44,9 +45,6 @@ public final class RunningCopies {
   private static final Logger LOG = LoggerFactory.getLogger(RunningCopies.class);
 
   private static final int PERIOD_MILLIS = 200;
-
-  /** Copies stop this far short of a low disk, or half its reserve if that is less. */
-  private static final long MOST_MARGIN_BYTES = 1L << 30;
 
   private final HostContext node;
   private final RunningReplicas running;
@@ -207,8 +205,6 @@ public final class RunningCopies {
 
   /** The node's own groups would refuse enqueues if the copies left its disk low. */
   private Optional<String> obstacle() {
-    DiskSpace space = node.storage().space();
-    long marginBytes = Math.min(MOST_MARGIN_BYTES, (space.roomBytes() - space.spareBytes()) / 2);
     if (node.directory().isFenced()) {
       return Optional.of("its node is fenced");
     }
@@ -217,7 +213,7 @@ public final class RunningCopies {
             _ ->
                 node.storage().isDiskLow()
                     || ordering.isRefusingEntries()
-                    || space.spareBytes() < marginBytes);
+                    || node.storage().space().copyRoom().roomBytes(Purpose.STANDBY) <= 0);
   }
 
   private void start(int group, OptionalLong completeAtMillis) {
@@ -232,6 +228,7 @@ public final class RunningCopies {
         new HostedCopy(
             config,
             new CopyZones(group, map, this::fork),
+            this::dueFork,
             completeAtMillis,
             fromReplica,
             node,
@@ -349,12 +346,13 @@ public final class RunningCopies {
         forks.waive(split.parent(), split.child()); // The site has the child in any case.
       } else if (parent != null && isToFork(parent, split)) {
         forkable.computeIfAbsent(split.child(), _ -> parent.copy().completeAtMillis());
-        if (!forks.prepare(split.parent(), split.child())
+        if (!forks.prepare(split.parent(), split.child(), purposeOfFork(split.child()))
             && (split.isDecided() || !split.copied().isEmpty())
             && forks.failedCopies(split.parent(), split.child()) == 0) {
           held.add(split.parent());
         }
-      } else if (forkable.remove(split.child()) != null || parent != null) {
+      } else if ((forkable.remove(split.child()) != null || parent != null)
+          && (parent == null || !parent.forkGate().needs(split.child()))) {
         forks.discard(split.parent(), split.child());
       }
     }
@@ -382,10 +380,24 @@ public final class RunningCopies {
         .isPresent();
   }
 
+  /** A promoted site is its host's own, and waits for the fork. */
+  private Purpose purposeOfFork(int child) {
+    return Fences.needsFork(map, node.self(), child) ? Purpose.SPLIT : Purpose.STANDBY;
+  }
+
+  /** Says where {@link #fork} would have to make that split's child now. */
+  private Optional<ForkGate.Due> dueFork(ZoneSplit split) {
+    int child = split.forkInto();
+    return Optional.of(child)
+        .filter(_ -> split.asksForFork() && Fences.needsFork(map, node.self(), child))
+        .flatMap(running.splitter()::storeOrSpareFor)
+        .map(it -> new ForkGate.Due(it, purposeOfFork(child), /* mayCopyLate= */ false));
+  }
+
   /** For the parent's dispatcher. */
   private void fork(int parent, int child, Checkpoint at, Consumer<Changes> childRows) {
     if (Fences.needsFork(map, node.self(), child)) {
-      // No other node may have those rows, so this one forks even without a prepared copy.
+      // No other node may have those rows, so the entry has waited for a copy of them.
       // The parent purges them next, so only the child's own rows can excuse the fork.
       if (!forkForReplica(parent, child, at, childRows) && !hasRows(child)) {
         var _ = forkForReplica(parent, ForgottenForks.spareNumberFor(child), at, childRows);
@@ -393,7 +405,8 @@ public final class RunningCopies {
       return;
     }
     OptionalLong completeAtMillis = forkable.get(child);
-    if (completeAtMillis == null || !node.storage().forks().prepare(parent, child)) {
+    if (completeAtMillis == null
+        || !node.storage().forks().prepare(parent, child, Purpose.STANDBY)) {
       return;
     }
     var _ =

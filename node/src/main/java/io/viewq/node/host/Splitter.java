@@ -11,6 +11,8 @@ import io.viewq.group.Split;
 import io.viewq.group.local.StateFromParent;
 import io.viewq.group.replica.Replica;
 import io.viewq.rows.Changes;
+import io.viewq.state.zones.ZoneSplit;
+import io.viewq.storage.disk.CopyRoom.Purpose;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -91,7 +93,8 @@ final class Splitter {
           || parent.hasPassed(split)
           || running.group(split.child()) != null
           || hasLeft(map, split.child())) {
-        if (running.copies().copy(split.parent()) == null) {
+        if (running.copies().copy(split.parent()) == null
+            && (parent == null || !parent.forkGate().needs(split.child()))) {
           node.storage().forks().discard(split.parent(), split.child());
         }
       } else if (parent.replica().peek().logEnd().isPresent()
@@ -236,6 +239,31 @@ final class Splitter {
         .map(split -> "a replica that has its data from group " + split.parent());
   }
 
+  /** Says where {@link #fork} or {@link #forkBackup} would have to make that split's child now. */
+  Optional<ForkGate.Due> dueFork(int parent, ZoneSplit split) {
+    Topology map = node.directory().map();
+    int child = split.forkInto();
+    if (split.hasChildServed()) {
+      // The parent does not serve yet, and its purge would fill the store's queue of writes.
+      return storeOrSpareFor(child)
+          .map(it -> new ForkGate.Due(it, Purpose.SPLIT, /* mayCopyLate= */ false));
+    }
+    boolean isAnothers = isAnothersNumber(map, parent, child);
+    return Optional.of(isAnothers ? ForgottenForks.spareNumberFor(child) : child)
+        .filter(it -> (isAnothers || !hasServed(map, child)) && isVacant(it))
+        .map(it -> new ForkGate.Due(it, Purpose.SPLIT, /* mayCopyLate= */ true));
+  }
+
+  /** Returns where a fork goes that only the child's own rows can excuse. */
+  Optional<Integer> storeOrSpareFor(int child) {
+    return Optional.of(isVacant(child) ? child : ForgottenForks.spareNumberFor(child))
+        .filter(it -> !hasRows(child) && isVacant(it));
+  }
+
+  private boolean isVacant(int store) {
+    return !running.isReserved(store) && !hasRows(store);
+  }
+
   /**
    * See {@link io.viewq.state.zones.ZoneSource#fork}. For the parent's dispatcher. A replica that
    * replays an old log may find that the child is here already, or has left.
@@ -249,8 +277,7 @@ final class Splitter {
     if (hasLeft(node.directory().map(), child)) {
       return;
     }
-    // A fork without a copy holds up the parent's writes and waits out a full disk, unlike a
-    // transfer.
+    // A fork without a copy holds up the parent's writes, unlike a transfer.
     if (!hasServed(node.directory().map(), child)
         || node.storage().forks().prepare(parent, child)) {
       create(parent, child, Split.checkpointOfChild(at), differences);

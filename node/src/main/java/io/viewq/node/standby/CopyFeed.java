@@ -12,6 +12,11 @@ import io.viewq.group.log.Entry;
 import io.viewq.group.log.Mark;
 import io.viewq.node.standby.CopyLink.Source;
 import io.viewq.node.standby.StandbyMessage.Entries;
+import io.viewq.node.standby.StandbyMessage.Gone;
+import io.viewq.node.standby.StandbyMessage.Withheld;
+import io.viewq.storage.disk.CopyRoom.Purpose;
+import io.viewq.storage.disk.CopyRoom.Reservation;
+import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -30,8 +35,14 @@ final class CopyFeed {
 
   private static final int RETRY_MILLIS = 100;
 
-  /** A snapshot that did not fit is unlikely to a moment later, and has crossed the uplink. */
-  private static final int REST_MILLIS = 60_000;
+  /** A snapshot that was refused its room has cost nothing, and is asked for again this soon. */
+  private static final int REFUSAL_MILLIS = 5_000;
+
+  /** One that failed before it stored anything has only had its source take a snapshot. */
+  private static final int UNSTORED_MILLIS = 60_000;
+
+  /** The room must grow by this part for a snapshot that did not fit to be tried early. */
+  private static final int GAIN_SHARE = 8;
 
   /** It waits at least this long for the source of a snapshot before it looks for another. */
   private static final int DONOR_PATIENCE_MILLIS = 10_000;
@@ -52,6 +63,7 @@ final class CopyFeed {
   private final Clock clock;
   private final Executor ordering;
   private final RandomGenerator random;
+  private final Rest rest;
 
   /** The replicas that have been asked in vain since the last entries came, and their answers. */
   private final Map<NodeId, StandbyMessage> refusals = new TreeMap<>();
@@ -62,6 +74,7 @@ final class CopyFeed {
   private @Nullable CopyTransfer transfer;
   private @Nullable NodeId refusedDonor;
   private long askedAtMillis;
+  private long roomAtTransferBytes;
   private long nextAskMillis = Long.MIN_VALUE;
   private long sparedAtMillis = Long.MIN_VALUE / 2;
   private long probedAtMillis = Long.MIN_VALUE / 2;
@@ -86,6 +99,7 @@ final class CopyFeed {
     this.clock = clock;
     this.ordering = ordering;
     this.random = random;
+    this.rest = new Rest(clock);
   }
 
   KeptCopy kept() {
@@ -153,6 +167,7 @@ final class CopyFeed {
     if (transfer != null
         || link.isAsking()
         || clock.monotonicMillis() < nextAskMillis
+        || !rest.isOver(roomBytes() - roomAtTransferBytes > roomAtTransferBytes / GAIN_SHARE)
         || kept.obstacle().isPresent()
         || kept.shouldWait()
         || (copy.isFaulty() && hasBeenMended)
@@ -202,21 +217,27 @@ final class CopyFeed {
       append(source, after, entries, sentAtMillis);
     } else if (!source.isAtSite()) {
       // The log of a keeper that was a replica a moment ago begins just after this copy's end.
-      bypassesKeepers = answer instanceof StandbyMessage.Gone && lacksLittle();
-      if (answer instanceof StandbyMessage.Gone && !bypassesKeepers) {
-        beginTransfer(source);
+      bypassesKeepers = (answer instanceof Gone || answer instanceof Withheld) && lacksLittle();
+      if (!bypassesKeepers) {
+        takeOffer(source, answer);
       }
     } else {
       refusals.put(source.node(), answer);
       turn++;
       if (refusals.size() >= replicas.size() && !bypassesKeepers) {
         // No replica has the entries, not even in its spool.
-        replicas.stream()
-            .filter(node -> refusals.get(node) instanceof StandbyMessage.Gone)
-            .min(comparing(node -> node.equals(refusedDonor)))
-            .ifPresent(node -> beginTransfer(new Source(node, /* isAtSite= */ true)));
-        refusals.clear();
         nextAskMillis = clock.monotonicMillis() + POLL_MILLIS;
+        replicas.stream()
+            .filter(node -> refusals.get(node) instanceof Gone)
+            .min(comparing(node -> node.equals(refusedDonor)))
+            .or(
+                () ->
+                    replicas.stream()
+                        .filter(it -> refusals.get(it) instanceof Withheld)
+                        .findFirst())
+            .ifPresent(
+                node -> takeOffer(new Source(node, /* isAtSite= */ true), refusals.get(node)));
+        refusals.clear();
       }
     }
   }
@@ -250,16 +271,36 @@ final class CopyFeed {
     turn += spares || (answer.goal().isEmpty() && answer.entries().isEmpty()) ? 1 : 0;
   }
 
-  private void beginTransfer(Source source) {
-    if (turns.mayTransferFrom(source)) {
-      transfer = new CopyTransfer(kept, link, source, clock, ordering, random.nextLong());
-      isMending = copy.isFaulty();
+  private void takeOffer(Source source, @Nullable StandbyMessage answer) {
+    if (answer instanceof Withheld) {
+      waitForRoom(
+          "the disk of " + source.node() + " has too little room to hold a snapshot for it");
+    } else if (answer instanceof Gone(long storedBytes) && turns.mayTransferFrom(source)) {
+      try {
+        Reservation room = kept.room().reserve(Purpose.STANDBY, storedBytes);
+        roomAtTransferBytes = roomBytes();
+        transfer = new CopyTransfer(kept, link, source, room, clock, ordering, random.nextLong());
+        isMending = copy.isFaulty();
+      } catch (UncheckedIOException e) {
+        waitForRoom("it cannot store a snapshot: " + e.getMessage());
+      }
     }
   }
 
+  private void waitForRoom(String why) {
+    failure = Optional.of(why);
+    nextAskMillis = clock.monotonicMillis() + REFUSAL_MILLIS;
+  }
+
+  private long roomBytes() {
+    return kept.room().roomBytes(Purpose.STANDBY);
+  }
+
   private void follow(CopyTransfer current) {
-    if (kept.obstacle().isPresent()
-        || (current.source().isAtSite() && (!isPulling() || hasKeeperOvertaken(current)))) {
+    failure = failure.filter(_ -> !current.hasStoredAny());
+    if (kept.obstacle().isPresent()) {
+      current.fail(kept.obstacle().orElseThrow());
+    } else if (current.source().isAtSite() && (!isPulling() || hasKeeperOvertaken(current))) {
       current.abandon();
     } else if (link.isAsking()) {
       return;
@@ -275,8 +316,14 @@ final class CopyFeed {
       hasBeenMended |= isMending && isInstalled;
       failure =
           Optional.of("it cannot store a snapshot: " + current.failure()).filter(_ -> hasFailed);
-      nextAskMillis =
-          clock.monotonicMillis() + (hasFailed ? REST_MILLIS : isInstalled ? 0 : POLL_MILLIS);
+      nextAskMillis = clock.monotonicMillis() + (isInstalled ? 0 : POLL_MILLIS);
+      if (hasFailed && current.hasStoredAny()) {
+        rest.begin(); // It has crossed the uplink, and is unlikely to fit a moment later.
+      } else if (hasFailed) {
+        nextAskMillis += UNSTORED_MILLIS;
+      } else if (isInstalled) {
+        rest.reset();
+      }
       refusedDonor = isInstalled ? null : current.source().node();
     }
   }
@@ -311,7 +358,7 @@ final class CopyFeed {
               /* isSnapshot= */ false,
               bytes -> new StandbyMessage.Pull(kept.group(), Mark.ORIGIN, bytes),
               answer -> {
-                if (answer instanceof StandbyMessage.Gone) {
+                if (answer instanceof Gone) {
                   current.giveLastTry();
                 }
               });

@@ -10,6 +10,7 @@ import io.viewq.group.Restore;
 import io.viewq.group.copy.Copy;
 import io.viewq.group.copy.CopySource.Goal;
 import io.viewq.node.standby.StandbyMessage.Chunks;
+import io.viewq.storage.disk.CopyRoom.Reservation;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CancellationException;
@@ -48,6 +49,7 @@ final class CopyTransfer {
   private final Copy copy;
   private final CopyLink link;
   private final CopyLink.Source source;
+  private final Reservation room;
   private final Clock clock;
   private final Executor ordering;
   private final long id;
@@ -59,6 +61,8 @@ final class CopyTransfer {
   private @Nullable CompletableFuture<Restore> written;
   private int unwrittenAnswers;
   private long nextChunk;
+  private long receivedBytes;
+  private boolean hasStoredAny;
   private long progressAtMillis;
   private long retryAtMillis = Long.MIN_VALUE;
   private boolean isSilent;
@@ -69,6 +73,7 @@ final class CopyTransfer {
       KeptCopy kept,
       CopyLink link,
       CopyLink.Source source,
+      Reservation room,
       Clock clock,
       Executor ordering,
       long id) {
@@ -76,6 +81,7 @@ final class CopyTransfer {
     this.copy = kept.copy();
     this.link = link;
     this.source = source;
+    this.room = room;
     this.clock = clock;
     this.ordering = ordering;
     this.id = id;
@@ -89,6 +95,11 @@ final class CopyTransfer {
 
   CopyLink.Source source() {
     return source;
+  }
+
+  /** Whether it is past whatever must be set aside, and has begun to store the snapshot. */
+  boolean hasStoredAny() {
+    return hasStoredAny;
   }
 
   /** Says why it has {@link Stage#FAILED}. */
@@ -130,6 +141,7 @@ final class CopyTransfer {
               this::take);
     } else if (stage == Stage.WHOLE && unwrittenAnswers == 0 && copy.hasAppliedAll()) {
       stage = Stage.INSTALLING;
+      room.close();
       copy.install(requireNonNull(written).join(), requireNonNull(snapshot), this::installed);
     }
   }
@@ -147,6 +159,8 @@ final class CopyTransfer {
     }
     if (isSilent && !isOnLastTry) {
       retryAtMillis = clock.monotonicMillis() + RETRY_MILLIS;
+    } else if (!room.allowsMoreAfter(receivedBytes)) {
+      fail("its node's disk is nearly full");
     } else if (answer instanceof Chunks chunks && (snapshot != null || begin(chunks))) {
       progressAtMillis = clock.monotonicMillis();
       isOnLastTry = false;
@@ -187,6 +201,7 @@ final class CopyTransfer {
   private void write(Chunks answer) {
     CompletableFuture<Restore> next = requireNonNull(written);
     for (byte[] chunk : answer.chunks()) {
+      receivedBytes += chunk.length;
       next =
           next.thenCompose(restore -> restore.write(chunk).handle((_, it) -> after(restore, it)));
     }
@@ -207,9 +222,9 @@ final class CopyTransfer {
 
   private void wrote(@Nullable Throwable thrown) {
     unwrittenAnswers--;
-    if (thrown != null && !isOver()) {
-      failure = String.valueOf(Objects.requireNonNullElse(thrown.getCause(), thrown).getMessage());
-      end(Stage.FAILED);
+    hasStoredAny |= thrown == null;
+    if (thrown != null) {
+      fail(String.valueOf(Objects.requireNonNullElse(thrown.getCause(), thrown).getMessage()));
     } else if (stage == Stage.SETTING_ASIDE) {
       stage = Stage.PULLING;
     }
@@ -226,8 +241,17 @@ final class CopyTransfer {
     }
   }
 
+  /** Like {@link #abandon}, since this node cannot go on. */
+  void fail(String why) {
+    if (!isOver() && stage != Stage.INSTALLING) {
+      failure = why;
+      end(Stage.FAILED);
+    }
+  }
+
   private void end(Stage last) {
     stage = last;
+    room.close();
     if (written != null) {
       var _ = written.thenAccept(Restore::abandon);
     }

@@ -2,6 +2,7 @@ package io.viewq.node.standby;
 
 import io.viewq.group.copy.Copy;
 import io.viewq.group.copy.CopySource;
+import io.viewq.storage.disk.CopyRoom;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
@@ -22,6 +23,9 @@ public interface KeptCopy {
 
   /** Whether it should take nothing for a while, so that the node's own groups do not suffer. */
   boolean shouldWait();
+
+  /** Returns where a snapshot for it gets its room. */
+  CopyRoom room();
 
   /** Makes a durable copy of its state, which it keeps, and says in the node's log why. */
   CompletableFuture<Void> setAside(String why);

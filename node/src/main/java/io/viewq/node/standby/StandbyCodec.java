@@ -17,6 +17,7 @@ import io.viewq.node.standby.StandbyMessage.PullChunks;
 import io.viewq.node.standby.StandbyMessage.Standing;
 import io.viewq.node.standby.StandbyMessage.Survey;
 import io.viewq.node.standby.StandbyMessage.Unanswered;
+import io.viewq.node.standby.StandbyMessage.Withheld;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -38,7 +39,9 @@ final class StandbyCodec {
     NEEDS,
     SURVEY,
     STANDING,
-    NOTHING
+    NOTHING,
+    GONE_WITH_SIZE,
+    WITHHELD
   }
 
   private StandbyCodec() {}
@@ -52,7 +55,9 @@ final class StandbyCodec {
         out.choice(Tag.ENTRIES).list(entries, Encoder::bytes);
         writeDigests(writeGoal(out, goal), digests).flag(isSequencer);
       }
-      case Gone() -> out.choice(Tag.GONE);
+      case Gone(long bytes) when bytes == 0 -> out.choice(Tag.GONE);
+      case Gone(long bytes) -> out.choice(Tag.GONE_WITH_SIZE).number(bytes);
+      case Withheld() -> out.choice(Tag.WITHHELD);
       case PullChunks(int group, long transfer, long firstChunk, int maxBytes) ->
           out.choice(Tag.PULL_CHUNKS)
               .number(group)
@@ -82,7 +87,9 @@ final class StandbyCodec {
         switch (in.choice(Tag.values())) {
           case PULL -> new Pull(group(in), mark(in), in.upTo(MAX_ASKED_BYTES));
           case ENTRIES -> new Entries(in.list(Decoder::bytes), goal(in), digests(in), in.flag());
-          case GONE -> new Gone();
+          case GONE -> new Gone(0);
+          case GONE_WITH_SIZE -> new Gone(in.natural());
+          case WITHHELD -> new Withheld();
           case PULL_CHUNKS ->
               new PullChunks(group(in), in.number(), in.natural(), in.upTo(MAX_ASKED_BYTES));
           case CHUNKS ->

@@ -18,8 +18,18 @@ sealed interface StandbyMessage {
       List<byte[]> entries, Optional<Goal> goal, Optional<Attestation> digests, boolean isSequencer)
       implements StandbyMessage {}
 
-  /** Answers a {@link Pull} that only a snapshot can, which this source would give. */
-  record Gone() implements StandbyMessage {}
+  /** From this level on, a {@link Gone} has a size, and a source may answer {@link Withheld}. */
+  int SIZES_LEVEL = 4;
+
+  /**
+   * Answers a {@link Pull} that only a snapshot can, which this source would give.
+   *
+   * @param storedBytes about what it takes on a disk, or 0 if that is not known
+   */
+  record Gone(long storedBytes) implements StandbyMessage {}
+
+  /** Takes the place of {@link Gone} while the source has no room to hold a snapshot. */
+  record Withheld() implements StandbyMessage {}
 
   /**
    * Asks for a snapshot's chunks from one on, until they reach that size. The first request with a

@@ -7,6 +7,8 @@ import io.viewq.node.standby.StandbyContext.Donor;
 import io.viewq.node.standby.StandbyMessage.Nothing;
 import io.viewq.node.standby.StandbyMessage.Pull;
 import io.viewq.node.standby.StandbyMessage.PullChunks;
+import io.viewq.storage.DiskSpace;
+import io.viewq.storage.disk.CopyRoom;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -14,12 +16,16 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Gives other nodes' copies the entries and snapshots of this node's replicas and copies. It holds
  * no log back and changes nothing, so no group ever waits for a standby.
  */
 final class StandbySource {
+  private static final Logger LOG = LoggerFactory.getLogger(StandbySource.class);
+
   /** Each holds a few mebibytes, and keeps the store from freeing what has been overwritten. */
   private static final int MOST_DONATIONS = 4;
 
@@ -29,15 +35,23 @@ final class StandbySource {
   /** After this long, one is closed that is local, or whose copy is known to have gone on. */
   private static final long IDLE_MILLIS = 15_000;
 
+  /** On a disk that is low or nearly so, donations may cost this part of what room it has left. */
+  private static final int PINNED_SHARE = 8;
+
   private final StandbyContext node;
   private final IntFunction<Optional<Donor>> copies;
   private final Spooler spooler;
   private final Map<Long, Donation> donations = new LinkedHashMap<>();
+  private final Rest rest;
+
+  /** The disk's room when the oldest of the donations began. */
+  private long roomAtFirstBytes;
 
   StandbySource(StandbyContext node, IntFunction<Optional<Donor>> copies, Spooler spooler) {
     this.node = node;
     this.copies = copies;
     this.spooler = spooler;
+    this.rest = new Rest(node.clock());
   }
 
   void pull(Pull request, Consumer<StandbyMessage> answer) {
@@ -53,7 +67,7 @@ final class StandbySource {
                 it.group() == request.group()
                     && it.isAllSent()
                     && it.index() <= request.after().index())
-        .forEach(Donation::close);
+        .forEach(this::closeWhole);
     Consumer<List<byte[]>> give =
         entries ->
             answer.accept(
@@ -62,20 +76,43 @@ final class StandbySource {
     if (source.log().continues(request.after())) {
       source.log().read(request.after(), request.maxBytes(), give);
     } else {
-      StandbyMessage refusal =
-          source.log().end().isAfter(request.after()) && mayDonate(request.group(), donor)
-              ? new StandbyMessage.Gone()
-              : new Nothing();
+      boolean isDonor =
+          source.log().end().isAfter(request.after()) && mayDonate(request.group(), donor);
       spooler.read(
           request,
           source.log(),
           entries -> {
-            if (entries.isEmpty()) {
-              answer.accept(refusal);
-            } else {
+            if (!entries.isEmpty()) {
               give.accept(entries);
+            } else if (isDonor) {
+              offerSnapshot(request.group(), answer);
+            } else {
+              answer.accept(new Nothing());
             }
           });
+    }
+  }
+
+  private void closeWhole(Donation donation) {
+    rest.reset();
+    donation.close();
+  }
+
+  private void offerSnapshot(int group, Consumer<StandbyMessage> answer) {
+    boolean knowsSizes = node.maps().map().level() >= StandbyMessage.SIZES_LEVEL;
+    if (!hasRested()) {
+      answer.accept(knowsSizes ? new StandbyMessage.Withheld() : new Nothing());
+    } else if (!knowsSizes) {
+      answer.accept(new StandbyMessage.Gone(0));
+    } else {
+      // The estimate reads the disk.
+      node.means()
+          .spoolThread()
+          .execute(
+              () -> {
+                long bytes = node.storage().storedBytes(group);
+                node.ordering().execute(() -> answer.accept(new StandbyMessage.Gone(bytes)));
+              });
     }
   }
 
@@ -86,7 +123,9 @@ final class StandbySource {
         && request.firstChunk() == 0
         && donor != null
         && mayDonate(request.group(), donor)
+        && hasRested()
         && makeRoom()) {
+      roomAtFirstBytes = donations.isEmpty() ? space().roomBytes() : roomAtFirstBytes;
       donation = new Donation(request.group(), donor, node.clock(), node.ordering());
       donations.put(request.transfer(), donation);
     }
@@ -99,8 +138,26 @@ final class StandbySource {
 
   /** A replica that does not serve may have a history that its group has left behind. */
   private boolean mayDonate(int group, Donor donor) {
-    return (donor.source().goal().isPresent() || copies.apply(group).isPresent())
-        && !node.storage().isDiskLow();
+    return donor.source().goal().isPresent() || copies.apply(group).isPresent();
+  }
+
+  private boolean hasRested() {
+    return rest.isOver(/* hasMoreRoom= */ space().roomBytes() / 2 > roomAtFirstBytes);
+  }
+
+  /**
+   * A snapshot keeps every row that any of the node's groups deletes meanwhile, so it must go well
+   * before the disk is low. On a disk that is that full already, it stays while it costs little.
+   */
+  private boolean areDonationsTooCostly() {
+    DiskSpace space = space();
+    long leftBytes = space.spareBytes() > 0 ? space.spareBytes() : space.roomBytes();
+    return space.copyRoom().roomBytes(CopyRoom.Purpose.STANDBY) <= 0
+        && roomAtFirstBytes - space.roomBytes() > leftBytes / PINNED_SHARE;
+  }
+
+  private DiskSpace space() {
+    return node.storage().space();
   }
 
   private boolean makeRoom() {
@@ -119,12 +176,15 @@ final class StandbySource {
   }
 
   void tick() {
+    if (!donations.isEmpty() && areDonationsTooCostly()) {
+      LOG.warn("this disk has too little room to hold a snapshot for a standby, which must wait");
+      donations.values().forEach(Donation::close);
+      rest.begin();
+    }
     for (Donation donation : donations.values()) {
-
       boolean isAwaited = spooler.isNeededAfter(donation.group(), donation.index());
       if (donation.idleMillis() > (isAwaited ? LONGEST_CUT_MILLIS : IDLE_MILLIS)
-          || find(donation.group()).isEmpty()
-          || node.storage().isDiskLow()) {
+          || find(donation.group()).isEmpty()) {
         donation.close();
       }
     }

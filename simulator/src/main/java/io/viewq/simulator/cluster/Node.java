@@ -103,6 +103,8 @@ public final class Node {
   private boolean cutFromRegistry;
   private boolean getsGrantsWhileCut;
   boolean canSetAside = true;
+  long roomBytes = 1L << 40;
+  long groupBytes;
   private long diskDelayMicros;
   private @Nullable Duration applyPass;
 
@@ -255,6 +257,12 @@ public final class Node {
   /** Sets whether there is room to begin a copy for a split. */
   public void allowCopies(boolean isAllowed) {
     hasRoomForCopies = isAllowed;
+  }
+
+  /** Sets what the node is told of its disk's room, and of the size of each of its groups. */
+  public void setRoom(long roomBytes, long groupBytes) {
+    this.roomBytes = roomBytes;
+    this.groupBytes = groupBytes;
   }
 
   /** Has each such copy take that much longer. */

@@ -2,12 +2,12 @@ package io.viewq.simulator.cluster;
 
 import static java.util.Objects.requireNonNull;
 
-import io.viewq.cluster.topology.Fences;
 import io.viewq.group.Checkpoint;
 import io.viewq.group.Invariant;
 import io.viewq.rows.Changes;
 import io.viewq.simulator.observe.Observation.Forked;
 import io.viewq.simulator.observe.ReplicaId;
+import io.viewq.storage.disk.CopyRoom;
 import io.viewq.storage.store.Forks;
 import java.util.HashMap;
 import java.util.Map;
@@ -31,7 +31,7 @@ final class SimulatedForks implements Forks {
   }
 
   @Override
-  public boolean prepare(int parent, int child) {
+  public boolean prepare(int parent, int child, CopyRoom.Purpose purpose) {
     long nowMillis = node.world.scheduler().nowMillis();
     if (!node.hasRoomForCopies() && !hasCopyFor(child)) {
       failingSinceMillis.putIfAbsent(child, nowMillis);
@@ -42,6 +42,11 @@ final class SimulatedForks implements Forks {
         >= levelAtMillis.computeIfAbsent(
             child,
             _ -> nowMillis + node.copyDelayMillis() + node.dice.spread(1, LONGEST_COPY_MILLIS));
+  }
+
+  @Override
+  public boolean isCopying(int parent, int child) {
+    return hasCopyFor(child);
   }
 
   @Override
@@ -70,11 +75,11 @@ final class SimulatedForks implements Forks {
   public CompletableFuture<Void> fork(
       int parent, int child, Checkpoint first, Consumer<Changes> differences) {
     Invariant.check(node.stores.savedIndex(child) == 0, "a fork would replace a group's state");
+    Invariant.check(
+        hasCopyFor(child) || node.hasRoomForCopies(), "a group would fork without room for that");
     node.world.trace().reach(hasCopyFor(child) ? "fork" : "fork without a copy");
     if (requireNonNull(node.process()).replicas.isCopy(parent)) {
-      Invariant.check(
-          prepare(parent, child) || isPromoted(child),
-          "a standby would fork without a copy of the rows");
+      Invariant.check(prepare(parent, child), "a standby would fork without a copy of the rows");
       node.world.trace().reach("copy: fork");
     } else {
       node.world.report(new Forked(new ReplicaId(node.id(), parent), child, first));
@@ -96,9 +101,5 @@ final class SimulatedForks implements Forks {
                   });
             });
     return durable;
-  }
-
-  private boolean isPromoted(int child) {
-    return node.running().filter(it -> Fences.keepsDataOf(it.map(), child)).isPresent();
   }
 }

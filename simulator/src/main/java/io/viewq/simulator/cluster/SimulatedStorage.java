@@ -15,6 +15,7 @@ import io.viewq.storage.DataDirectory;
 import io.viewq.storage.DiskSpace;
 import io.viewq.storage.NodeDisk;
 import io.viewq.storage.OutrankedCopies;
+import io.viewq.storage.disk.CopyRoom;
 import io.viewq.storage.disk.DiskFullException;
 import io.viewq.storage.identity.Owner;
 import io.viewq.storage.log.LogHost;
@@ -28,12 +29,13 @@ import java.util.function.Consumer;
 
 /** The real log on a simulated disk, and stores in memory. Its room is not measured, but set. */
 final class SimulatedStorage implements NodeDisk, DiskSpace {
-  private static final long ROOM_BYTES = 1L << 40;
-
   private final Node node;
   private final Lane storing;
   private final DataDirectory directory;
   private final SimulatedForks forks;
+  private final CopyRoom copyRoom =
+      new CopyRoom(
+          it -> it == CopyRoom.Purpose.RECOVERY ? roomBytes() : spareBytes(), this::storedBytes);
 
   /** The groups whose stores this process has used, and so may have to flush. */
   private final SortedSet<Integer> inUse = new TreeSet<>();
@@ -132,11 +134,11 @@ final class SimulatedStorage implements NodeDisk, DiskSpace {
    */
   @Override
   public CompletableFuture<String> setAside(
-      int group, OutrankedCopies.Filler state, List<byte[]> undelivered) {
+      int group, CopyRoom.Request room, OutrankedCopies.Filler state, List<byte[]> undelivered) {
     CompletableFuture<String> copied = new CompletableFuture<>();
     storing.execute(
         () -> {
-          if (node.canSetAside) {
+          if (node.canSetAside && node.groupBytes < node.roomBytes) {
             if (node.hasFiles()) {
               Store rows = new MemoryStore();
               state.fill(rows);
@@ -178,7 +180,7 @@ final class SimulatedStorage implements NodeDisk, DiskSpace {
 
   @Override
   public long storedBytes(int group) {
-    return 0;
+    return node.groupBytes;
   }
 
   @Override
@@ -188,12 +190,17 @@ final class SimulatedStorage implements NodeDisk, DiskSpace {
 
   @Override
   public long roomBytes() {
-    return ROOM_BYTES;
+    return node.roomBytes;
   }
 
   @Override
   public long lackingBytes() {
     return isStoreLarge() ? 1 : 0;
+  }
+
+  @Override
+  public CopyRoom copyRoom() {
+    return copyRoom;
   }
 
   @Override

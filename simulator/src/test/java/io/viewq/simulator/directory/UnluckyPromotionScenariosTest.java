@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.viewq.cluster.topology.Fence;
 import io.viewq.group.Status;
+import io.viewq.node.host.HostedGroup;
 import io.viewq.protocol.testing.KnownIssue;
 import io.viewq.protocol.wire.Enqueue;
 import io.viewq.protocol.wire.GetTask;
@@ -43,8 +44,7 @@ final class UnluckyPromotionScenariosTest {
   }
 
   @Test
-  @KnownIssue("a promotion copies a whole group for a split in the gap, and never asks for room")
-  void keepersWithoutRoomForkAWholeGroup() {
+  void keepersWithoutRoomForASplitInTheGapSaySoAndWaitForIt() {
     List<Node> keepers = story.machinesAt(HOST);
     keepers.forEach(keeper -> keeper.allowCopies(false));
     machines.cutOff(keepers);
@@ -60,9 +60,17 @@ final class UnluckyPromotionScenariosTest {
                 .allMatch(it -> it.map().hasGroup(child) && it.map().showsFounded(child)));
     assertThat(world.trace().reached()).doesNotContainKey("fork without a copy");
 
-    story.recover(story.promote(HOST).orElseThrow());
+    Fence fence = story.promote(HOST).orElseThrow();
+    var _ = operator.recoverGroup(group);
+    machines.await(
+        "the keepers wait for room",
+        60_000,
+        () ->
+            keepers.stream().allMatch(it -> waitingFor(it).startsWith("room on its node's disk")));
+    keepers.forEach(keeper -> keeper.allowCopies(true));
+    story.recover(fence);
 
-    assertThat(world.trace().reached()).containsEntry("fork without a copy", (long) REPLICAS);
+    assertThat(world.trace().reached()).doesNotContainKey("fork without a copy");
   }
 
   @Test
@@ -100,6 +108,11 @@ final class UnluckyPromotionScenariosTest {
 
     GetTask.Builder lookUp = GetTask.newBuilder().setTask("aborted");
     assertThat(ask(sequencer, Request.newBuilder().setGetTask(lookUp)).hasTask()).isTrue();
+  }
+
+  private String waitingFor(Node node) {
+    HostedGroup replica = node.running().orElseThrow().host().group(group);
+    return replica == null ? "" : replica.status().waitingFor();
   }
 
   private boolean isSequencer(Node node) {

@@ -264,6 +264,58 @@ final class StandbyScenariosTest {
   }
 
   @Test
+  void aSnapshotThatWouldNotFitNeverCrossesTheUplink() {
+    SITE.forEach(node -> story.node(node).setRoom(900 << 20, /* groupBytes= */ 100 << 20));
+    HOST.forEach(node -> story.node(node).setRoom(60 << 20, /* groupBytes= */ 0));
+    order(new MapChange.AddStandby("east", "west", 10, /* replicas= */ 0));
+
+    story.runFor(ofSeconds(20));
+    assertThat(story.seen(CopyWroteChunk.class)).isEmpty();
+    assertThat(obstacles()).anyMatch(it -> it.contains("free at least 41 MiB"));
+
+    HOST.forEach(node -> story.node(node).setRoom(900 << 20, /* groupBytes= */ 0));
+    story.runUntil("the standby is current", standby::areAllCurrent);
+    assertThat(obstacles()).allMatch(String::isEmpty);
+  }
+
+  @Test
+  void aSiteWhoseDisksAreLowGivesASnapshotThatCostsItNothing() {
+    SITE.forEach(node -> story.node(node).setCrowding(Crowding.LOW));
+
+    addStandby(10);
+
+    assertThat(snapshotsOf(GROUP)).hasSize(HOST.size());
+  }
+
+  @Test
+  void aSiteThatLosesRoomToItsSnapshotsGivesThemUpAndSaysSo() {
+    enqueue(200);
+    SITE.forEach(node -> story.node(node).setCrowding(Crowding.LOW));
+    order(new MapChange.AddStandby("east", "west", 1, /* replicas= */ 0));
+    for (long roomBytes = 1L << 40; obstacles().stream().allMatch(String::isEmpty); ) {
+      assertThat(roomBytes).as("the room when the keepers still know no cause").isPositive();
+      long leftBytes = roomBytes /= 2;
+      SITE.forEach(node -> story.node(node).setRoom(leftBytes, /* groupBytes= */ 0));
+      story.runFor(ofSeconds(1));
+    }
+    assertThat(obstacles()).anyMatch(it -> it.contains("too little room to hold a snapshot"));
+
+    int chunks = story.seen(CopyWroteChunk.class).size();
+    story.runFor(ofSeconds(20));
+    assertThat(story.seen(CopyWroteChunk.class)).hasSize(chunks);
+
+    story.runFor(ofSeconds(40));
+    story.runUntil("the standby is current", standby::areAllCurrent);
+  }
+
+  private List<String> obstacles() {
+    return HOST.stream()
+        .flatMap(node -> standby.stateOf(node, GROUP).stream())
+        .map(it -> it.obstacle())
+        .toList();
+  }
+
+  @Test
   void aZoneThatMovesAwayKeepsItsStandbyUntilItHasArrived() {
     addStandby(10);
     List<NodeId> north = story.cluster().setup().nodesOf("north");

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import io.viewq.rows.Table;
+import io.viewq.storage.disk.CopyRoom;
 import io.viewq.storage.disk.Space;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -77,7 +78,7 @@ final class Database implements AutoCloseable {
 
   private volatile LongPredicate hasRoomForSnapshot = _ -> true;
   private volatile BooleanSupplier hasAmpleRoom = () -> true;
-  private volatile BooleanSupplier hasSpareRoom = () -> true;
+  private volatile CopyRoom copyRoom = CopyRoom.unlimited();
   private volatile boolean closing;
 
   Database(Path directory, boolean create, long memoryBytes, Consumer<Throwable> failed)
@@ -284,13 +285,12 @@ final class Database implements AutoCloseable {
     this.hasAmpleRoom = hasAmpleRoom;
   }
 
-  void copyAheadWhile(BooleanSupplier hasSpareRoom) {
-    this.hasSpareRoom = hasSpareRoom;
+  void setCopyRoom(CopyRoom room) {
+    copyRoom = room;
   }
 
-  /** Whether the disk can take a little more, and still take new tasks. */
-  boolean hasSpareRoom() {
-    return hasSpareRoom.getAsBoolean();
+  CopyRoom copyRoom() {
+    return copyRoom;
   }
 
   /** Whether the disk could spare what a snapshot has taken so far until compactions free it. */

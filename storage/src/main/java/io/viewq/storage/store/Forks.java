@@ -2,19 +2,28 @@ package io.viewq.storage.store;
 
 import io.viewq.group.Checkpoint;
 import io.viewq.rows.Changes;
+import io.viewq.storage.disk.CopyRoom.Purpose;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
 /** Makes the store of a new group, the child, from that of a running one. For any thread. */
 public interface Forks {
   /**
-   * Begins to copy the parent's rows, unless that has begun, and keeps the copy level from then on.
-   * This only makes the {@link #fork} quick. The copy is lost in a restart, when a snapshot
-   * replaces the parent's rows, and if the disk has no room for it.
+   * Reserves room and begins to copy the parent's rows, unless that has begun, and keeps the copy
+   * level from then on. The copy is lost in a restart, when a snapshot replaces the parent's rows,
+   * and if the disk has no room for it.
    *
    * @return whether the copy is level
    */
-  boolean prepare(int parent, int child);
+  boolean prepare(int parent, int child, Purpose purpose);
+
+  /** Prepares a fork of one of the node's own groups. */
+  default boolean prepare(int parent, int child) {
+    return prepare(parent, child, Purpose.SPLIT);
+  }
+
+  /** Whether that copy has got its room, and has begun. */
+  boolean isCopying(int parent, int child);
 
   /** Counts the tries that have found no room since one succeeded. They are a minute apart. */
   int failedCopies(int parent, int child);
@@ -31,7 +40,8 @@ public interface Forks {
   /**
    * Has the parent's next write at the position of {@code first} also create the child, in the same
    * atomic step. So no crash leaves a parent that is past that position without its child. What has
-   * not been copied by then is copied first, and the parent's later writes wait for that.
+   * not been copied by then is copied first, and the parent's later writes wait for that. So do not
+   * fork before the copy {@link #isCopying}.
    *
    * <p>Nothing may use the child's store meanwhile, and it must be empty.
    *

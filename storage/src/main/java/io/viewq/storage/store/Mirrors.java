@@ -4,6 +4,11 @@ import static java.util.Objects.requireNonNull;
 
 import io.viewq.group.Checkpoint;
 import io.viewq.rows.PendingWrite;
+import io.viewq.storage.disk.CopyRoom;
+import io.viewq.storage.disk.CopyRoom.Purpose;
+import io.viewq.storage.disk.CopyRoom.Request;
+import io.viewq.storage.disk.CopyRoom.Reservation;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -30,8 +35,11 @@ import org.slf4j.LoggerFactory;
 final class Mirrors {
   private static final Logger LOG = LoggerFactory.getLogger(Mirrors.class);
 
-  /** A copy that found no room is not begun again for this long. */
+  /** A copy that ran out of room is not begun again for this long. */
   private static final Duration REST = Duration.ofMinutes(1);
+
+  /** One that was refused its room has written nothing, and asks again after this long. */
+  private static final Duration REFUSAL_REST = Duration.ofSeconds(2);
 
   /** A fork without room holds up the group's writes this long, in the hope of being waived. */
   private static final Duration WAIVER_WAIT = Duration.ofSeconds(10);
@@ -46,9 +54,10 @@ final class Mirrors {
     }
   }
 
-  private record Failures(int count, long lastNanos) {
+  /** At most one is counted in each {@link #REST}. */
+  private record Failures(int count, long countedNanos, long restEndNanos) {
     boolean isResting() {
-      return System.nanoTime() - lastNanos < REST.toNanos();
+      return System.nanoTime() - restEndNanos < 0;
     }
   }
 
@@ -56,11 +65,13 @@ final class Mirrors {
     final RocksStore child;
     final KeySpace space;
     final RowWalk walk;
+    final Reservation room;
     long copiedBytes;
     volatile boolean isLevel;
 
-    Mirror(RocksStore child) {
+    Mirror(RocksStore child, Reservation room) {
       this.child = child;
+      this.room = room;
       this.space = child.newSpace();
       this.walk = new RowWalk(database, parent.space(), Chunk.TABLES, ReadOptions::new);
     }
@@ -93,14 +104,18 @@ final class Mirrors {
     this.parent = parent;
   }
 
-  boolean prepare(RocksStore child) {
+  boolean prepare(RocksStore child, Purpose purpose) {
     Object token = new Object();
     Failures failed = failures.get(child);
     if ((failed == null || !failed.isResting()) && wanted.putIfAbsent(child, token) == null) {
-      threads.sender().execute(() -> step(child, token));
+      threads.sender().execute(() -> begin(child, token, purpose));
     }
     Mirror mirror = mirrors.get(child);
     return mirror != null && mirror.isLevel;
+  }
+
+  boolean isCopying(RocksStore child) {
+    return mirrors.containsKey(child);
   }
 
   int failedCopies(RocksStore child) {
@@ -181,19 +196,39 @@ final class Mirrors {
   }
 
   private void handOver(RocksStore child, Fork fork) {
-    child.beginAt(new Catalog.Head(requireNonNull(mirrors.remove(child)).space, fork.first));
+    Mirror mirror = requireNonNull(mirrors.remove(child));
+    mirror.room.close();
+    child.beginAt(new Catalog.Head(mirror.space, fork.first));
     forks.remove(child);
     fork.written.complete(null);
+  }
+
+  private void begin(RocksStore child, Object token, Purpose purpose) {
+    inTurn(
+        () -> {
+          if (!isWanted(child, token) || mirrors.containsKey(child)) {
+            return;
+          }
+          try {
+            Request request = new Request(purpose, parent.space().group());
+            mirrors.put(child, new Mirror(child, database.copyRoom().reserve(request)));
+          } catch (UncheckedIOException e) {
+            noteFailure(child, String.valueOf(e.getMessage()), REFUSAL_REST);
+          }
+        });
+    step(child, token);
+  }
+
+  private boolean isWanted(RocksStore child, Object token) {
+    return token.equals(wanted.get(child)) && child.checkpoint().index() == 0;
   }
 
   private void step(RocksStore child, Object token) {
     int bytes;
     turn.lock();
     try {
-      bytes =
-          token.equals(wanted.get(child)) && child.checkpoint().index() == 0
-              ? copyPart(mirrors.computeIfAbsent(child, Mirror::new))
-              : 0;
+      Mirror mirror = mirrors.get(child);
+      bytes = mirror != null && isWanted(child, token) ? copyPart(mirror) : 0;
     } finally {
       turn.unlock();
     }
@@ -207,7 +242,8 @@ final class Mirrors {
   private int copyPart(Mirror mirror) {
     List<Chunk.Row> rows = mirror.walk.nextPart();
     int bytes = rows.stream().mapToInt(Chunk.Row::sizeBytes).sum();
-    if (!database.hasSpareRoom() || !database.takeIncoming(bytes, mirror.copiedBytes)) {
+    if (!mirror.room.allowsMoreAfter(mirror.copiedBytes)
+        || !database.takeIncoming(bytes, mirror.copiedBytes)) {
       giveUp(mirror, "the disk has no room for it");
       return 0;
     }
@@ -221,6 +257,7 @@ final class Mirrors {
     if (!mirror.walk.hasEnded()) {
       return bytes;
     }
+    mirror.room.close();
     failures.remove(mirror.child);
     // The zones that move wait for the flush after the fork, which must find little to write.
     var _ = threads.flusher().flush().thenRun(() -> mirror.isLevel = true);
@@ -233,17 +270,31 @@ final class Mirrors {
   }
 
   private void giveUp(Mirror mirror, String why) {
-    LOG.warn("group {} cannot be copied for its split just now: {}", parent.space().group(), why);
-    failures.put(mirror.child, new Failures(failedCopies(mirror.child) + 1, System.nanoTime()));
-    wanted.remove(mirror.child);
+    noteFailure(mirror.child, why, REST);
     delete(mirror.child);
   }
 
-  /** Returns false if it gave a waived fork up. Any other waits out a full disk. */
+  private void noteFailure(RocksStore child, String why, Duration rest) {
+    long nowNanos = System.nanoTime();
+    Failures last = failures.get(child);
+    if (last == null || nowNanos - last.countedNanos >= REST.toNanos()) {
+      LOG.warn("group {} cannot be copied for its split just now: {}", parent.space().group(), why);
+      last = new Failures(failedCopies(child) + 1, nowNanos, nowNanos);
+    }
+    failures.put(child, new Failures(last.count, last.countedNanos, nowNanos + rest.toNanos()));
+    wanted.remove(child);
+  }
+
+  /**
+   * Returns false if it gave a waived fork up. Any other must go on, since its entry has been
+   * applied. That entry has waited until the copy had its room.
+   */
   private boolean copyTheRest(RocksStore child, Fork fork) {
-    Mirror mirror = mirrors.computeIfAbsent(child, Mirror::new);
+    Mirror mirror =
+        mirrors.computeIfAbsent(
+            child, _ -> new Mirror(child, CopyRoom.unlimited().reserve(Purpose.SPLIT, 0)));
     while (!mirror.walk.hasEnded()) {
-      if (!database.hasSpareRoom() && fork.awaitWaiver()) {
+      if (database.copyRoom().roomBytes(Purpose.SPLIT) <= 0 && fork.awaitWaiver()) {
         giveUp(mirror, "the disk has no room for it");
         forks.remove(child);
         fork.written.complete(null);
@@ -259,14 +310,19 @@ final class Mirrors {
   private void delete(RocksStore child) {
     Mirror mirror = mirrors.remove(child);
     if (mirror != null) {
+      mirror.room.close();
       RocksRestore.discard(database, mirror.space);
-      // Nothing else may be written for long, and RocksDB would keep the rows until then.
-      var _ =
-          threads
-              .flusher()
-              .flush()
-              .thenRunAsync(() -> database.files().free(mirror.space), threads.sender());
+      freeLater(database, threads, mirror.space);
     }
+  }
+
+  /** Nothing else may be written for long, and RocksDB would keep deleted rows until then. */
+  static void freeLater(Database database, StoreThreads threads, KeySpace space) {
+    var _ =
+        threads
+            .flusher()
+            .flush()
+            .thenRunAsync(() -> database.files().free(space), threads.sender());
   }
 
   private void inTurn(Runnable step) {

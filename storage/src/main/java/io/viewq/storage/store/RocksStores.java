@@ -7,6 +7,7 @@ import io.viewq.rows.Changes;
 import io.viewq.rows.PendingWrite;
 import io.viewq.rows.Store;
 import io.viewq.rows.Table;
+import io.viewq.storage.disk.CopyRoom;
 import io.viewq.storage.disk.DamageException;
 import io.viewq.storage.disk.IoThreads;
 import io.viewq.storage.identity.RefusedException;
@@ -107,11 +108,10 @@ public final class RocksStores implements Forks, AutoCloseable {
       catalog.unfinished().forEach(space -> RocksRestore.discard(database, space));
       database.clearIncoming();
       IoThreads pools = new IoThreads(failed);
-      return new RocksStores(
-          database,
-          catalog,
-          pools,
-          StoreThreads.start(pools, database, setup.transferBytesPerSecond()));
+      StoreThreads threads = StoreThreads.start(pools, database, setup.transferBytesPerSecond());
+      // The copies that take their places must find that room free.
+      catalog.unfinished().forEach(space -> Mirrors.freeLater(database, threads, space));
+      return new RocksStores(database, catalog, pools, threads);
     } catch (IOException | RuntimeException e) {
       database.close();
       throw e;
@@ -132,8 +132,13 @@ public final class RocksStores implements Forks, AutoCloseable {
   }
 
   @Override
-  public boolean prepare(int parent, int child) {
-    return rocksStore(parent).mirrors().prepare(rocksStore(child));
+  public boolean prepare(int parent, int child, CopyRoom.Purpose purpose) {
+    return rocksStore(parent).mirrors().prepare(rocksStore(child), purpose);
+  }
+
+  @Override
+  public boolean isCopying(int parent, int child) {
+    return rocksStore(parent).mirrors().isCopying(rocksStore(child));
   }
 
   @Override
@@ -258,9 +263,9 @@ public final class RocksStores implements Forks, AutoCloseable {
     database.takeSnapshotsWhile(hasRoom, hasAmpleRoom);
   }
 
-  /** Sets what tells the copies for splits whether they would leave the disk low. */
-  public void copyAheadWhile(BooleanSupplier hasSpareRoom) {
-    database.copyAheadWhile(hasSpareRoom);
+  /** Sets where the copies for splits get their room. */
+  public void reserveForksIn(CopyRoom room) {
+    database.setCopyRoom(room);
   }
 
   /**

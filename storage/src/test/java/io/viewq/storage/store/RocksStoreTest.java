@@ -14,6 +14,7 @@ import io.viewq.rows.Key;
 import io.viewq.rows.MemoryStore;
 import io.viewq.rows.Store;
 import io.viewq.rows.Table;
+import io.viewq.storage.disk.CopyRoom;
 import java.io.File;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -28,6 +29,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
@@ -314,13 +316,15 @@ class RocksStoreTest {
     fill(stores.store(1), 1);
     stores.flush().join();
     long before = stores.usage().fileBytes();
-    CountDownLatch parts = new CountDownLatch(6);
-    stores.copyAheadWhile(
-        () -> {
-          stores.flush().join();
-          parts.countDown();
-          return parts.getCount() > 0;
-        });
+    CountDownLatch parts = new CountDownLatch(7);
+    stores.reserveForksIn(
+        new CopyRoom(
+            _ -> {
+              stores.flush().join();
+              parts.countDown();
+              return parts.getCount();
+            },
+            _ -> 0));
 
     assertThat(stores.prepare(1, 2)).isFalse();
     parts.await();
@@ -353,9 +357,31 @@ class RocksStoreTest {
   }
 
   @Test
+  @Timeout(120)
+  void aCopyThatWouldNotFitWritesNothingUntilItDoes() throws InterruptedException {
+    fill(stores.store(1), 1);
+    stores.flush().join();
+    long takenBefore = stores.bytesTaken();
+    AtomicLong room = new AtomicLong(stores.storedBytes(1) / 2);
+    stores.reserveForksIn(new CopyRoom(_ -> room.get(), stores::storedBytes));
+
+    while (!stores.prepare(1, 2) && stores.failedCopies(1, 2) == 0) {
+      Thread.sleep(10);
+    }
+    assertThat(stores.isCopying(1, 2)).isFalse();
+    assertThat(stores.bytesTaken()).isEqualTo(takenBefore);
+
+    room.set(Long.MAX_VALUE);
+    while (!stores.prepare(1, 2)) {
+      Thread.sleep(10);
+    }
+    assertThat(stores.failedCopies(1, 2)).isZero();
+  }
+
+  @Test
   void aWaivedForkWithoutRoomLeavesItsChildEmpty() throws IOException {
     fill(stores.store(1), 1);
-    stores.copyAheadWhile(() -> false);
+    stores.reserveForksIn(new CopyRoom(_ -> 0, _ -> 0));
 
     CompletableFuture<Void> forked = stores.fork(1, 2, at(2), _ -> {});
     stores.waive(1, 2);
