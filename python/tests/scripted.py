@@ -11,7 +11,7 @@ import time
 import unittest
 import unittest.mock
 from collections.abc import Callable, Iterator
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from types import FrameType
 from typing import Any
 
@@ -35,6 +35,7 @@ class Step:
     cut_at: int | None = None  # The connection closes after so many bytes of the answer.
     blocks: int = 1  # The body comes in so many, over `delay_s`.
     stall: tuple[int, Callable[[], object]] | None = None  # After so many bytes, this is called.
+    is_of_last_release: bool = False  # It refuses any `Viewq-Cluster` but "c", as 0.5.0 does.
 
 
 @dataclass(frozen=True)
@@ -64,6 +65,11 @@ def refusal(status: int, code: str, **details: str) -> Step:
 def promotion(stamp: str, named: str) -> str:
     """Returns the headers of a node whose map has those promotions, if any."""
     return f"Viewq-Map: {stamp}\r\n" + (f"Viewq-Promoted: {named}\r\n" if named else "")
+
+
+def last_release(stamp: str, state: str) -> Step:
+    """Returns the answer of a node of 0.5.0, which ignores promotions."""
+    return Step(body={"state": state}, headers=promotion(stamp, ""), is_of_last_release=True)
 
 
 def mismatch(generation: int) -> Step:
@@ -140,6 +146,8 @@ class Handler(http.server.BaseHTTPRequestHandler):
         step = script.next_step(
             Seen(port, self.client_address[1], verb, key, body, time.monotonic(), ip, *named)
         )
+        if step.is_of_last_release and self.headers.get("Viewq-Cluster", "c") != "c":
+            step = replace(refusal(421, "wrong_cluster"), headers=step.headers)
         if step.is_silent:
             script.over.wait()
         while len(script.seen) < step.until_copies and not script.over.wait(0.01):

@@ -1,5 +1,6 @@
 """The code of the manual's recipe for plain HTTP clients, against scripted nodes."""
 
+import dataclasses
 import re
 import socket
 import time
@@ -18,6 +19,7 @@ from scripted import (
     ScriptedTest,
     Step,
     eventually,
+    last_release,
     mismatch,
     promotion,
     refusal,
@@ -69,6 +71,24 @@ class RecipeTest(ScriptedTest):
             for _ in range(2):
                 recipe["write"](self.nodes, "/v1/zones/z/cancel", "s:1", {"wait_ms": 30_000})
             self.assertEqual(seen[-1].promoted, repeated)
+
+    def test_nodes_of_the_last_release_serve_a_promoted_site_only_with_the_new_map(self) -> None:
+        recipe, host = self.load(), Step(headers=promotion("c:5", "c:2=5"))
+        old, fenced = last_release("c:1", "old"), last_release("c:5", "fenced")
+
+        def state_from(*steps: Step) -> object:
+            self.play(*steps)
+            _, answer = recipe["write"](self.nodes, "/v1/zones/z/cancel", "s:1", {"wait_ms": 9_000})
+            return answer["state"]
+
+        # Until it has been served under the new map, its own site may be another that is cut off.
+        heard = dataclasses.replace(refusal(503, "no_quorum"), headers=host.headers)
+        self.assertEqual([state_from(heard, old), state_from(old)], ["old", "old"])
+        self.assertEqual(state_from(host), "ready")
+        self.assertEqual(state_from(*[old] * 6, host), "ready")
+        self.assertEqual({each.cluster for each in self.script.seen}, {"+promoted"})
+        self.assertEqual(state_from(fenced), "fenced")
+        self.assertEqual(state_from(*[old] * 3, host), "ready", "behind a balancer")
 
     def test_the_second_copy_takes_a_standby_that_is_replaced_when_lost(self) -> None:
         recipe = self.load()

@@ -6,7 +6,7 @@ import threading
 import unittest.mock
 
 import viewq
-from scripted import LOST, OPENED, ScriptedTest, Step, eventually, promotion, refusal
+from scripted import LOST, OPENED, ScriptedTest, Step, eventually, last_release, promotion, refusal
 
 
 class StandbySiteTest(ScriptedTest):
@@ -103,12 +103,41 @@ class StandbySiteTest(ScriptedTest):
             followed.set()
             self.assertEqual(earlier.result().state, "ready")
 
-    def test_known_issue_an_old_side_that_ignores_the_header_is_believed(self) -> None:
-        old = Step(body={"state": "dead"}, headers=promotion("c:1", ""))  # As of release 0.5.0.
-        seen = self.play(Step(headers=promotion("c:5", "c:2=5")), old)
+    def follow_a_promotion(self) -> Step:
+        host = Step(headers=promotion("c:5", "c:2=5"))
+        self.play(host)
         self.session.cancel("a")
+        return host
 
-        self.assertEqual((self.session.cancel("a").state, seen[-1].promoted), ("dead", "c:2=5"))
+    def test_an_old_side_of_the_last_release_is_made_to_refuse_every_copy(self) -> None:
+        host, old = self.follow_a_promotion(), last_release("c:1", "dead")
+        seen = self.play(*[old] * 12, host)
+
+        self.assertEqual(self.session.cancel("a").state, "ready")
+        self.assertEqual({each.cluster for each in seen}, {"+promoted"})
+
+    def test_nodes_of_the_last_release_serve_if_they_have_the_new_map(self) -> None:
+        self.follow_a_promotion()
+        for stamp in "c:5", "c:6", "d:1":  # The last is of a restored cluster.
+            self.play(last_release(stamp, "dead"))
+            self.assertEqual(self.session.cancel("a").state, "dead")
+
+    def test_an_old_side_that_shares_an_address_with_such_nodes_is_not_believed(self) -> None:
+        self.session = self.session_at(self.nodes[0])
+        host, old = self.follow_a_promotion(), last_release("c:1", "dead")
+        seen = self.play(last_release("c:5", "done"), old, old, host)
+
+        self.assertEqual(self.session.cancel("a").state, "ready")
+        self.assertEqual([bool(each.cluster) for each in seen], [True, False, True, True])
+
+    def test_another_site_of_the_last_release_works_on_while_it_is_cut_off(self) -> None:
+        elsewhere = dataclasses.replace(
+            refusal(503, "no_quorum"), headers=promotion("c:5", "c:2=5")
+        )
+        self.play(elsewhere, last_release("c:1", "dead"))
+
+        for _ in range(2):
+            self.assertEqual(self.session.cancel("a").state, "dead")
 
     def test_wrong_settings_are_refused_at_once(self) -> None:
         with self.assertRaisesRegex(ValueError, "HOST:PORT"):

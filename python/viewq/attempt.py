@@ -20,6 +20,7 @@ _CONNECT_S = 5.0
 _NODE_ANSWERS_WITHIN_S = 6.0  # Past the request's own wait.
 _SLOW_LINK_BYTES_PER_S = 16_000
 _NODE_READS_WITHIN_S = 60.0
+_GUARD = "+promoted"  # After the cluster's id. Nodes of 0.5.0 take that for another cluster's.
 
 
 @dataclass(frozen=True)
@@ -29,6 +30,7 @@ class Message:
     headers: Mapping[str, str]
     body: bytes = b""
     wait_s: float = 0
+    is_call: bool = False  # Not a ping or a question about the map, which any node may answer.
 
     @property
     def transit_s(self) -> float:
@@ -55,6 +57,7 @@ class Attempt:
         self._message = message
         self._cluster_id = nodes.cluster_expected_at(place.address)
         self._promoted = nodes.promotions.header
+        self._is_guarded = message.is_call and nodes.needs_guard(place)
         self._connection = nodes.borrow(place) if may_reuse else nodes.connection_to(place)
         self.is_connected = self._connection.sock is not None
         # A signal handler may close the client on a thread that is abandoning this copy.
@@ -91,19 +94,26 @@ class Attempt:
 
     @property
     def may_be_of_old_side(self) -> bool:
-        """Whether it was answered by an older map than a promotion that it could not yet name."""
+        """Whether it was answered by an older map than a promotion, which its node may not know."""
+        if (answer := self.answer) is None:
+            return False
         newest = self._nodes.promotions
-        return (
-            self.answer is not None
-            and self._promoted != newest.header
-            and self.answer.map.is_older_than(newest.seen_in)
-        )
+        if self._promoted != newest.header and answer.map.is_older_than(newest.seen_in):
+            return True
+        is_checked = self._is_guarded and not self.is_refused_for_guard
+        is_behind = answer.map.is_older_than(self._nodes.followed)
+        return self._message.is_call and is_behind and not is_checked
+
+    @property
+    def is_refused_for_guard(self) -> bool:
+        """Another cluster's node looks the same, until it refuses a copy without the guard too."""
+        return self._is_guarded and self.answer is not None and self.answer.status == 421
 
     @property
     def is_distrusted(self) -> bool:
         """Whether it failed for a reason in the client's settings, which no retry will mend."""
         if self.answer is not None:
-            return self.answer.status == 421 and not self.is_astray
+            return self.answer.status == 421 and not (self.is_astray or self._is_guarded)
         is_cut_off = isinstance(self.failure, ssl.SSLEOFError | ssl.SSLZeroReturnError)
         return isinstance(self.failure, ssl.SSLError) and not is_cut_off and not self.is_sent
 
@@ -148,6 +158,8 @@ class Attempt:
         headers = {"Viewq-Cluster": self._cluster_id} if self._cluster_id else {}
         headers |= {"Viewq-Promoted": self._promoted} if self._promoted else {}
         headers |= {**message.headers, "Content-Length": str(len(message.body))}
+        if self._is_guarded:
+            headers["Viewq-Cluster"] = headers.get("Viewq-Cluster", "") + _GUARD
         self.progress = Progress()  # The time to connect says nothing of the answer's age.
         try:
             connection.request(message.method, message.path, self._blocks(), headers)

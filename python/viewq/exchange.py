@@ -36,6 +36,7 @@ _RETURN_S = 5.0  # For a node to answer after all were down, when it has a fleet
 _STEADY_S = 5.0  # An upload with no longer silence had all that its link can give.
 
 _TRY_ELSEWHERE = (408, 421, 500, 502, 503, 504)  # 500 and 502 are a load balancer's.
+_SERVED = (200, 404, 409)  # By a zone's group, and not by a node alone.
 _SLOW_DOWN = (429, 507)
 _SLOW_DOWNS_BY_ONE_NODE = 3  # Then the cause may be the memory or disk of one behind a balancer.
 
@@ -242,8 +243,11 @@ class Exchange:
         """A balancer answers for dead nodes, and a node gives the map even without a majority."""
         if not answer.is_whole:
             self._note_unserved()
-        elif self._standby_site and answer.map != NO_MAP and not self._request.is_for_map:
-            self._standby_site.note_whole_answer()
+        elif answer.map != NO_MAP and not self._request.is_for_map:
+            if answer.status in _SERVED:
+                self._nodes.note_served(answer)
+            if self._standby_site:
+                self._standby_site.note_whole_answer()
 
     def _learn_from(self, answer: Answer) -> None:
         self._nodes.note_promotions(answer)
@@ -252,7 +256,7 @@ class Exchange:
 
     def _consider(self, attempt: Attempt) -> Answer | None:
         answer = None if attempt.is_astray or attempt.may_be_of_old_side else attempt.answer
-        if answer is not None and not attempt.is_distrusted:
+        if answer is not None and not (attempt.is_distrusted or attempt.is_refused_for_guard):
             self._learn_from(answer)
         if attempt is self._ping and answer is not None:
             self._await_answer(time.monotonic())
@@ -263,6 +267,13 @@ class Exchange:
             return None
         self._copies.remove(attempt)
         self._fate.note(attempt)
+        if attempt.may_be_of_old_side:
+            self._nodes.note_informed(attempt.place, is_informed=False)  # It may be a balancer.
+        elif answer is not None and attempt.is_refused_for_guard:
+            self._nodes.note_informed(attempt.place, is_informed=True)
+            if self._refusal is None:
+                self._send(attempt.place, time.monotonic())
+            return None
         self._has_met_others |= answer is not None and attempt.place != self._odd_place
         if answer is None or self._calls_for_another_copy(attempt, answer):
             self._failed(attempt, answer)

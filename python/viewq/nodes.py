@@ -70,6 +70,8 @@ class Nodes:
         self._deviation_s = 0.0
         self.is_behind_proxy = False
         self.promotions = Promotions("", NO_MAP)
+        self.followed = NO_MAP  # The map of the last promotions under which a call was served.
+        self._informed: dict[Place, MapVersion] = {}
         self.calls = 0  # Under way.
         self.names: dict[str, str] = {}  # Of the members, by their addresses.
 
@@ -102,6 +104,25 @@ class Nodes:
             known.seen_in
         ):
             self.promotions = Promotions(answer.promoted, answer.map)
+
+    def note_served(self, answer: Answer) -> None:
+        """From now on calls are guarded against nodes of 0.5.0, which ignore the promotions.
+
+        To have heard of them is not enough, since the client's own site may be another, and cut off
+        with an older map. A site that serves under the new map is not.
+        """
+        seen_in = self.promotions.seen_in
+        if answer.map.cluster_id == seen_in.cluster_id and answer.map >= seen_in:
+            self.followed = seen_in
+
+    def needs_guard(self, place: Place) -> bool:
+        return self._informed.get(place, NO_MAP) != self.followed
+
+    def note_informed(self, place: Place, *, is_informed: bool) -> None:
+        """Takes whether a node of 0.5.0 has shown there that it is no old side."""
+        known = set(self.places())
+        informed = {at: seen for at, seen in self._informed.items() if at in known}
+        self._informed = informed | {place: self.followed if is_informed else NO_MAP}
 
     def learn(
         self,

@@ -59,10 +59,10 @@ class Request:
             headers["Viewq-Episodes"] = "true"
             joint = "&" if "?" in self.path else "?"
             path = self.path + joint + urlencode(wait) if wait else self.path
-            return Message("GET", path, headers, wait_s=wait_s)
+            return Message("GET", path, headers, wait_s=wait_s, is_call=not self.is_for_map)
         body = exact.encode({**self.body, **wait}) if wait else self._encoded
         if len(body) > _MAX_BODY_BYTES:
             # A node would hang up before all of it was sent, and its refusal could be lost.
             advice = "Send fewer tasks at once."
             raise ViewqError("too_large", f"The body has {len(body)} bytes, over 4 MiB. {advice}")
-        return Message("POST", self.path, headers, body, wait_s)
+        return Message("POST", self.path, headers, body, wait_s, is_call=True)

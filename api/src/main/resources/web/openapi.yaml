@@ -10,6 +10,7 @@ info:
     window every copy gets the first answer. Never send an undecided write under a new ID.
 
     Any request may have the header `Viewq-Cluster: CLUSTER_ID`, which other clusters refuse.
+    With `+promoted` at its end, where the id may be left out, nodes of 0.5.0 refuse it too.
     Every response has `Viewq-Map: CLUSTER_ID:VERSION`. The version rises when nodes or replicas change.
     After a site's promotion it also has `Viewq-Promoted`. Repeat that of the newest map in all later
     requests, and a node that has not heard of the promotion answers 503 for that site's zones.

@@ -74,6 +74,13 @@ class PromotedHeaderTest {
         .isEqualTo("400 invalid_request");
   }
 
+  @ParameterizedTest
+  @CsvSource({"+promoted, 200", "c1+promoted, 200", "c0+promoted, 421"})
+  void theGuardAgainstEarlierReleasesIsNoPartOfTheClustersId(String cluster, int status)
+      throws Exception {
+    assertThat(node.http().get("/live", "Viewq-Cluster: " + cluster).status()).isEqualTo(status);
+  }
+
   private static Site.Builder site(String name, int group) {
     return Site.newBuilder()
         .setName(name)

@@ -84,8 +84,8 @@ public final class HttpApi {
     if (objection != null) {
       return new HttpRoute.Done(Errors.of(ErrorCode.FORBIDDEN, objection));
     }
-    objection =
-        WrongCluster.objectionTo(received.head().headers().get(CLUSTER_HEADER, ""), clusterId);
+    String expected = received.head().headers().get(CLUSTER_HEADER, "");
+    objection = WrongCluster.objectionTo(PromotedHeader.withoutGuard(expected), clusterId);
     if (objection != null) {
       return new HttpRoute.Done(Errors.wrongCluster(objection));
     }

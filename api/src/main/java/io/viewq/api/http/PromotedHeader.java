@@ -23,6 +23,7 @@ import java.util.stream.Collectors;
 final class PromotedHeader {
   private static final String NAME = "Viewq-Promoted";
   private static final AsciiString KEY = AsciiString.cached("viewq-promoted");
+  private static final String GUARD = "+promoted";
   private static final Pattern ENTRY = Pattern.compile("([0-9]{1,9})=([0-9]{1,18})");
 
   /** The newest are named. Proxies have about 4 KiB for all of an answer's headers. */
@@ -43,6 +44,16 @@ final class PromotedHeader {
   PromotedHeader(Backend backend) {
     this.backend = backend;
     this.clusterPrefix = backend.clusterMap().getClusterId() + ":";
+  }
+
+  /**
+   * Returns the id in a {@code Viewq-Cluster}. A client adds the guard to that so that nodes of
+   * 0.5.0, which would ignore its promotions, take it for another cluster's and refuse it.
+   */
+  static String withoutGuard(String cluster) {
+    return cluster.endsWith(GUARD)
+        ? cluster.substring(0, cluster.length() - GUARD.length())
+        : cluster;
   }
 
   Response addTo(Response response, long mapVersion) {
