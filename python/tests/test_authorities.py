@@ -11,6 +11,7 @@ import time
 import unittest
 from collections.abc import Callable
 from pathlib import Path
+from typing import cast
 from unittest import mock
 
 import viewq
@@ -86,6 +87,19 @@ class AuthoritiesTest(ScriptedTest):
         for host, name in (("127.0.0.1", "stranger"), ("localhost", "root")):
             with self.subTest(host), self.assertRaisesRegex(viewq.AccessError, "verify failed"):
                 self.session_at(f"{host}:{self.port}", ca=self.pem(name))
+
+    def test_a_new_connection_resumes_the_last_ones_session(self) -> None:
+        self.enterContext(mock.patch("viewq.nodes.MIN_HEDGE_S", 30))
+        self.enterContext(mock.patch("viewq.nodes.MAX_HEDGE_S", 30))
+        client = viewq.Client(f"127.0.0.1:{self.port}", ca=self.pem("root"), discover=False)
+        self.play(Step(body={"queues": []}))
+        self.enterContext(client).zone("z").queues()
+        for _ in range(2):
+            [idle] = client._transport._nodes._idle.get()
+            idle.close()
+            client.zone("z").queues()
+
+            self.assertTrue(cast(ssl.SSLSocket, idle.sock).session_reused)
 
     def test_a_fork_waits_until_no_thread_is_inside_openssl(self) -> None:
         def holding_a_lock(name: str) -> Callable[..., object]:

@@ -1,6 +1,7 @@
 """The code of the manual's recipe for plain HTTP clients, against scripted nodes."""
 
 import dataclasses
+import functools
 import re
 import socket
 import time
@@ -29,6 +30,10 @@ PAGE = Path(__file__).resolve().parents[2] / "docs/api.md"
 REVOKED = {"replayed": True, "revoked": ["a"]}
 
 
+def idle_in(recipe: dict[str, Any]) -> list[Any]:
+    return [each for connections in list(recipe["idle"].values()) for each in connections]
+
+
 class RecipeTest(ScriptedTest):
     clocks: object = time
 
@@ -36,8 +41,23 @@ class RecipeTest(ScriptedTest):
         names: dict[str, Any] = {}
         exec(re.findall(r"```python\n(.*?)\nnodes = ", PAGE.read_text(), re.DOTALL)[0], names)
         names["time"] = self.clocks
-        self.addCleanup(lambda: [each.close() for each in list(names["idle"].values())])
+        names["STANDBY_WITHIN"] = 3_600  # One would be dialled at a random moment of the script.
+        self.addCleanup(lambda: [each.close() for each in idle_in(names)])
+        self.addCleanup(lambda: names["standby"].is_alive() and names["standby"].cancel())
         return names
+
+    def load_with_standby(self) -> dict[str, Any]:
+        """Only a dial that is not for lateness can then be made within the test's time."""
+        recipe = self.load()
+        recipe["DIAL_AFTER"] = 3_600
+        self.play(Step())
+        self.cancel(recipe)
+        recipe["dial_standby"](self.nodes)
+        self.assertEqual(len(idle_in(recipe)), 2)
+        return recipe
+
+    def cancel(self, recipe: dict[str, Any]) -> None:
+        self.assertEqual(recipe["write"](self.nodes, "/v1/zones/z/cancel", "s:1", {})[0], 200)
 
     def write(self, verb: str, **body: object) -> tuple[int, Any]:
         names = self.load()
@@ -45,8 +65,76 @@ class RecipeTest(ScriptedTest):
         return status, answer.get("error", {}).get("code", answer)
 
     def test_the_first_copy_stays_open_and_its_answer_counts(self) -> None:
+        recipe = self.load()
+        recipe["DIAL_AFTER"] = 0
         self.play(Step(body={"first": True}, until_copies=5), SILENT)
-        self.assertEqual(self.write("cancel"), (200, {"first": True}))
+        answer = recipe["write"](self.nodes, "/v1/zones/z/cancel", "s:1", {})
+        self.assertEqual(answer, (200, {"first": True}))
+
+    def test_late_answers_cost_no_dial_and_no_connection(self) -> None:
+        for addresses in 3, 1:  # The second is a load balancer's.
+            del self.nodes[addresses:]
+            recipe = self.load_with_standby()
+            dialled = set(self.script.connections)
+            for _ in range(3):
+                recipe["usual_patience"] = 0.01
+                seen = self.play(Step(until_copies=2, delay_s=0.1))
+                self.cancel(recipe)
+                eventually(lambda: not recipe["busy"])  # noqa: B023
+
+                self.assertEqual((len(seen), len(idle_in(recipe))), (2, 2))
+            self.assertEqual(self.script.connections, dialled)
+
+    def test_without_a_session_the_copy_that_lost_is_hung_up_on(self) -> None:
+        recipe = self.load_with_standby()
+        self.play(SILENT, Step())
+        recipe["write"](self.nodes, "/v1/zones/z/enqueue", None, {})
+
+        self.assertEqual([copy for copy in recipe["busy"].copy() if copy.is_wanted], [])
+
+    def test_its_patience_follows_the_answers(self) -> None:
+        recipe, clock = self.load_with_standby(), [0.0]
+        recipe["time"] = types.SimpleNamespace(time=time.time, monotonic=lambda: clock[0])
+        recipe["usual_patience"] = 0.1
+
+        def patience_after(answers: int, took_s: float) -> object:
+            for _ in range(answers):
+                now = clock[0] + took_s
+                self.play(Step(stall=(0, functools.partial(clock.__setitem__, 0, now))))
+                self.cancel(recipe)
+                eventually(lambda: not recipe["busy"])
+            return round(recipe["usual_patience"], 2)
+
+        self.assertEqual(patience_after(1, 5), 0.2, "one failover says little")
+        self.assertEqual(patience_after(3, 0.4), 0.8)
+        self.assertEqual(patience_after(3, 5), 2)
+        self.assertEqual(patience_after(11, 0.01), 0.1)
+
+    def test_a_node_that_asks_for_a_pause_keeps_its_connection(self) -> None:
+        recipe = self.load_with_standby()
+        recipe["time"] = types.SimpleNamespace(time=time.time, monotonic=time.monotonic, sleep=int)
+        self.play(refusal(429, "overloaded"), Step())
+        self.cancel(recipe)
+
+        eventually(lambda: not recipe["busy"])
+        self.assertEqual(len(idle_in(recipe)), 2)
+
+    def test_standbys_are_dialled_over_ten_seconds_and_over_more_if_they_are_lost(self) -> None:
+        recipe, latest = self.load(), []
+        recipe["STANDBY_WITHIN"] = int(
+            re.findall(r"STANDBY_WITHIN = .*, (\d+)", PAGE.read_text())[0]
+        )
+        recipe["random"] = types.SimpleNamespace(uniform=max, choice=min)
+        self.play(Step())
+        for _ in range(5):
+            recipe["keep_standby"](self.nodes, self.nodes[0])
+            latest.append(recipe["standby"].interval)
+            recipe["standby"].cancel()
+            recipe["standby"].join()
+            recipe["dial_standby"](self.nodes)
+            [recipe["take_idle"](node).close() for node in self.nodes if recipe["idle"][node]]
+
+        self.assertEqual(latest, [10, 10, 20, 40, 40])
 
     def test_a_refusal_leaves_doubt_while_another_copy_is_unanswered(self) -> None:
         self.play(SILENT, refusal(400, "invalid_request"))
@@ -92,12 +180,12 @@ class RecipeTest(ScriptedTest):
 
     def test_the_second_copy_takes_a_standby_that_is_replaced_when_lost(self) -> None:
         recipe = self.load()
+        recipe["STANDBY_WITHIN"] = 0.3
 
         def standbys() -> dict[int, Any]:
             recipe["write"](self.nodes, "/v1/zones/z/cancel", "s:1", {"wait_ms": 30_000})
-            idle = dict(recipe["idle"])
-            del idle[self.nodes[0]]
-            return {each.sock.getsockname()[1]: each for each in idle.values()}
+            spare = [each for node in self.nodes[1:] for each in recipe["idle"][node]]
+            return {each.sock.getsockname()[1]: each for each in spare}
 
         self.play(Step())
         eventually(standbys)

@@ -52,6 +52,8 @@ class RetriesTest(ScriptedTest):
 
     def test_a_slow_first_copy_outlives_any_number_of_hedges(self) -> None:
         self.enterContext(unittest.mock.patch("viewq.exchange.MAX_HEDGE_S", 0.05))
+        self.enterContext(unittest.mock.patch("viewq.exchange._DIAL_AFTER_S", 0))
+        self.enterContext(unittest.mock.patch("viewq.nodes.MAX_HEDGE_S", 0.05))
         self.play(Step(until_copies=6), SILENT)
 
         self.assertEqual(self.session.cancel("a").state, "ready")

@@ -8,6 +8,7 @@ import unittest.mock
 import viewq
 from scripted import LOST, SILENT, ScriptedTest, Step, eventually
 from viewq.addresses import Connection
+from viewq.attempt import PING, Attempt
 
 
 class StandbyTest(ScriptedTest):
@@ -43,6 +44,62 @@ class StandbyTest(ScriptedTest):
         self.session.cancel("t")
 
         self.assertEqual(seen[1].client_port, port)
+
+
+class LatenessTest(ScriptedTest):
+    def setUp(self) -> None:
+        super().setUp()
+        self.enterContext(unittest.mock.patch("viewq.nodes.MAX_HEDGE_S", 0.01))
+        self.enterContext(unittest.mock.patch("viewq.exchange._DIAL_AFTER_S", 3_600))
+
+    def test_a_copy_that_loses_keeps_its_connection_for_the_next_hedge(self) -> None:
+        client = self.enterContext(viewq.Client(self.nodes, discover=False, timeout_s=20))
+        nodes = client._transport._nodes
+        for place in nodes.places()[::2]:
+            Attempt(nodes, place, PING).start(lambda _: None)
+        eventually(lambda: len(nodes._idle.get()) == 2)
+        dialled = set(self.script.connections)
+
+        nodes.note_vain_dial()
+        for _ in range(3):
+            self.play(Step(body={"queues": []}, until_copies=2, delay_s=0.05))
+            client.zone("z").queues()
+            eventually(lambda: len(nodes._idle.get()) == 2)
+
+        self.assertEqual(self.script.connections, dialled)
+
+    def test_answers_that_are_always_late_cost_only_the_first_calls_dials(self) -> None:
+        zone = self.connect(timeout_s=20)
+        dialled = len(self.script.connections)
+        self.play(Step(body={"queues": []}, until_copies=3))
+        zone.queues()
+        nodes = zone._transport._nodes
+        eventually(lambda: len(nodes._idle.get()) == 3)
+        self.play(Step(body={"queues": []}, delay_s=0.1))
+        for _ in range(5):
+            zone.queues()
+            eventually(lambda: len(nodes._idle.get()) == 3)
+
+        self.assertEqual(len(self.script.connections) - dialled, 3)
+
+    def test_a_client_that_turns_from_a_node_is_not_drawn_back_by_its_connection(self) -> None:
+        client = self.enterContext(viewq.Client(self.nodes, discover=False, timeout_s=20))
+        self.enterContext(unittest.mock.patch("viewq.nodes.Nodes.hedge_delay_s", lambda _: 30))
+        seen = self.play(page := Step(body={"queues": []}), LOST, page)
+        client.zone("z").queues()
+        client._transport.turn()
+        client.zone("z").queues()
+
+        self.assertEqual(len({each.port for each in seen}), 3)
+
+    def test_a_node_that_never_answers_does_not_count_as_busy(self) -> None:
+        self.enterContext(unittest.mock.patch("viewq.exchange._PROMPT_DIALS", 1))
+        zone = self.connect(timeout_s=20)
+        self.play(SILENT, Step(body={"queues": []}))
+        with unittest.mock.patch("viewq.nodes.MAX_HEDGE_S", 0.5):
+            zone.queues()
+
+        self.assertFalse(zone._transport._nodes.seem_busy())
 
 
 class ReturnTest(ScriptedTest):

@@ -48,6 +48,7 @@ class Host:
         self._needs_look_up = not self._ips
         self._preferred = ""
         self._look_up: _LookUp | None = None
+        self.tls_sessions: dict[str, ssl.SSLSession] = {}  # The last with each of its IPs.
 
     def prepare(self) -> None:
         """Looks a new name up before it is needed, since the name server may be down by then."""
@@ -70,6 +71,10 @@ class Host:
 
     def prefer(self, ip: str) -> None:
         self._preferred = ip
+
+    def keep_tls_session(self, ip: str, session: ssl.SSLSession) -> None:
+        kept = self.tls_sessions | {ip: session}
+        self.tls_sessions = {each: kept[each] for each in self._ips if each in kept}
 
     def _refresh(self) -> _LookUp:
         """Joins a look-up that is under way. In a child of `fork`, the parent's counts as ended."""
@@ -99,6 +104,7 @@ class Connection(http.client.HTTPConnection):
         self.opened = time.monotonic()
         self._destination = host
         self._trust = trust
+        self._has_new_tls_session = False
 
     def connect(self) -> None:
         """Stops before TLS, whose handshake costs the node and may no longer be wanted."""
@@ -114,13 +120,25 @@ class Connection(http.client.HTTPConnection):
 
     def shake_hands(self) -> None:
         if (trust := self._trust) is not None:
+            last = self._destination.tls_sessions.get(self.place.ip)
             self.sock = tls.between_forks(
                 lambda: trust.wrap_socket(
-                    self.sock, server_hostname=self.host, do_handshake_on_connect=False
+                    self.sock,
+                    server_hostname=self.host,
+                    do_handshake_on_connect=False,
+                    session=last,
                 )
             )
             sockets.keep_from_children(self.sock)
             tls.finish(self.sock, self.sock.do_handshake)
+            self._has_new_tls_session = True
+
+    def keep_tls_session(self) -> None:
+        """Call it after an answer, since in TLS 1.3 the ticket comes after the handshake."""
+        if self._has_new_tls_session and isinstance(secured := self.sock, ssl.SSLSocket):
+            self._has_new_tls_session = False
+            if (session := tls.between_forks(lambda: secured.session)) is not None:
+                self._destination.keep_tls_session(self.place.ip, session)
 
     def send(self, data: Any) -> None:
         if not isinstance(secured := self.sock, ssl.SSLSocket):

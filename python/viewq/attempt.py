@@ -53,6 +53,7 @@ class Attempt:
         self.is_heard = False
         self.answer: Answer | None = None
         self.failure: Exception | None = None
+        self.dialled_instead: Attempt | None = None  # A later copy, since this one was late.
         self._nodes = nodes
         self._message = message
         self._cluster_id = nodes.cluster_expected_at(place.address)
@@ -145,6 +146,8 @@ class Attempt:
             with self._lock:
                 self._socket = None
                 is_sound = self.answer is not None and not (self.failure or self._is_abandoned)
+            if self.answer and self.dialled_instead and self.dialled_instead.is_connected:
+                self._nodes.note_vain_dial()
             if is_sound and connection.sock is not None:
                 self._nodes.give_back(connection)
             else:
@@ -176,6 +179,7 @@ class Attempt:
             is_large = response.length is None or response.length > BLOCK_BYTES
             self.progress.note(0, is_more_due=is_large)
             got = read_answer(response, lambda size: self.progress.note(size, is_more_due=is_large))
+        connection.keep_tls_session()
         with contextlib.suppress(OSError):  # The answer may have closed it.
             sockets.set_busy(connected, False)
         return got

@@ -33,6 +33,8 @@ _UPLOAD_BYTES_PER_S = 250_000  # Assumed, since a tunnel or a proxy may take a w
 _OTHER_COPIES_S = 2.0  # How long a refusal waits for the answers to hedged copies.
 _FRESH_S = 1.0  # An answer that took longer may name tasks that have been taken away.
 _RETURN_S = 5.0  # For a node to answer after all were down, when it has a fleet to greet.
+_PROMPT_DIALS = 2  # Of a late call. Enough to pass a frozen node, or to take a new address.
+_DIAL_AFTER_S = 1.0  # At the least, for any other.
 _STEADY_S = 5.0  # An upload with no longer silence had all that its link can give.
 
 _TRY_ELSEWHERE = (408, 421, 500, 502, 503, 504)  # 500 and 502 are a load balancer's.
@@ -69,12 +71,14 @@ class Exchange:
         self._has_sent = False
         self._is_ping_due = False
         self._is_receipt_due = False
+        self._is_dial_due = False
         self._due = time.monotonic()
         self._wait_ends = self._due + request.wait_ms / 1000
         self._answer_due = self._wait_ends
         self._resting_until = self._due
         self._hedge_s = nodes.hedge_delay_s()
         self._fresh_s = _FRESH_S
+        self._dials = 0
         self._slow_downs = 0
         self._slow_uploads = 0
         self._token_changes = 0
@@ -151,8 +155,26 @@ class Exchange:
             self._await_doubt(now)
         elif self._is_ping_due and now < self._answer_due:
             self._watch(self._copies[-1], now)
-        else:
+        elif has_lost_ping or self._has_standby():
             self._hedge(now, may_reuse=not has_lost_ping)
+        else:
+            self._dial_for_lateness(now)
+
+    def _has_standby(self) -> bool:
+        place, [first, *later] = self._rota.peek(), self._copies
+        return not later and place != first.place and self._nodes.has_idle(place)
+
+    def _dial_for_lateness(self, now: float) -> None:
+        """If the nodes are only busy, a fleet that dialled at once would keep them so."""
+        if not self._is_dial_due and (self._nodes.seem_busy() or self._dials >= _PROMPT_DIALS):
+            self._is_dial_due = True
+            pause_s = max(_DIAL_AFTER_S, 2 * self._nodes.hedge_delay_s())
+            self._due = now + pause_s * (1 + random.random())
+            return
+        self._dials += 1
+        self._hedge(now)
+        for late in self._copies[:-1]:
+            late.dialled_instead = late.dialled_instead or self._copies[-1]
 
     def _await_doubt(self, now: float) -> None:
         if self._copies and now < self._wait_ends:
@@ -209,6 +231,7 @@ class Exchange:
     def _send(self, place: Place, now: float, *, may_reuse: bool = True) -> None:
         self._doubt_poll = None
         self._has_sent = True
+        self._is_dial_due = False
         wait_s = max(0, self._wait_ends - now)
         # A claim that may wait is never late, but its receipt is. A proxy may send none.
         self._is_receipt_due = wait_s > 0 and not self._nodes.is_behind_proxy
@@ -267,13 +290,22 @@ class Exchange:
             return None
         self._copies.remove(attempt)
         self._fate.note(attempt)
+        if self._lifts_guard(attempt, answer):
+            return None
+        return self._judge(attempt, answer)
+
+    def _lifts_guard(self, attempt: Attempt, answer: Answer | None) -> bool:
+        """A node of 0.5.0 whose refusal shows a new enough map gets a copy without the guard."""
         if attempt.may_be_of_old_side:
             self._nodes.note_informed(attempt.place, is_informed=False)  # It may be a balancer.
-        elif answer is not None and attempt.is_refused_for_guard:
-            self._nodes.note_informed(attempt.place, is_informed=True)
-            if self._refusal is None:
-                self._send(attempt.place, time.monotonic())
-            return None
+        if answer is None or not attempt.is_refused_for_guard:
+            return False
+        self._nodes.note_informed(attempt.place, is_informed=True)
+        if self._refusal is None:
+            self._send(attempt.place, time.monotonic())
+        return True
+
+    def _judge(self, attempt: Attempt, answer: Answer | None) -> Answer | None:
         self._has_met_others |= answer is not None and attempt.place != self._odd_place
         if answer is None or self._calls_for_another_copy(attempt, answer):
             self._failed(attempt, answer)
@@ -304,10 +336,18 @@ class Exchange:
             self._ask_again(attempt.place)
             return None
         if attempt.progress.age_s() <= self._fresh_s or not self._request.gives_tasks(body):
+            self._let_losers_finish(attempt)
             return dataclasses.replace(answer, body=body)
         self._late, self._check = body, grants.check_of(self._request, body)
         self._ask_again(attempt.place)
         return None
+
+    def _let_losers_finish(self, winner: Attempt) -> None:
+        """They then keep their connections. They can change nothing, and are short and small."""
+        request = self._request
+        is_harmless = request.operation_id or request.body is None
+        if is_harmless and not request.wait_ms and winner.progress.moved_bytes <= BLOCK_BYTES:
+            self._copies = [copy for copy in self._copies if not copy.is_connected]
 
     def _calls_for_another_copy(self, attempt: Attempt, answer: Answer) -> bool:
         if (

@@ -27,6 +27,7 @@ _MAX_LEARNED_NODES = 8
 _MAX_PREPARED_NODES = 16
 _MAX_IDLE_CONNECTIONS = 128  # As many as a worker uses at once. One more closes the longest unused.
 _REDIAL_AFTER_S = 2.0  # A fleet's retries must not become a flood of handshakes.
+_BUSY_S = 30.0
 
 
 def check_addresses(addresses: Iterable[str]) -> None:
@@ -66,6 +67,7 @@ class Nodes:
         # Two processes on one connection would read each other's answers.
         self._idle: PerProcess[list[Connection]] = PerProcess(list, _close_beyond)
         self._max_idle = _MAX_IDLE_CONNECTIONS
+        self._busy_until = -math.inf
         self._mean_s = 0.0
         self._deviation_s = 0.0
         self.is_behind_proxy = False
@@ -162,16 +164,27 @@ class Nodes:
         self._order = [first, *sorted(others, key=lambda address: address == place.address)]
 
     def missing_standby(self) -> Place | None:
-        """Returns the second place, if there is one and no idle connection to it is open."""
-        places = self.places()
-        if len(places) < 2 or not self._max_idle:
+        """Returns the second place, unless any but the first has an idle connection open."""
+        others = self.places()[1:]
+        if not others or not self._max_idle:
             return None
-        while connection := self._take_idle(places[1], math.inf):
-            if sockets.is_quiet(connection.sock):
-                self.give_back(connection)
-                return None
-            connection.close()
-        return places[1]
+        for place in others:
+            while connection := self._take_idle(place, math.inf):
+                if sockets.is_quiet(connection.sock):
+                    self.give_back(connection)
+                    return None
+                connection.close()
+        return others[0]
+
+    def has_idle(self, place: Place) -> bool:
+        return any(connection.place == place for connection in list(self._idle.get()))
+
+    def note_vain_dial(self) -> None:
+        """A call has dialled since a node was late, which has then answered after all."""
+        self._busy_until = time.monotonic() + _BUSY_S
+
+    def seem_busy(self) -> bool:
+        return time.monotonic() < self._busy_until
 
     def observe(self, answer_s: float) -> None:
         """Smooths answer times as TCP does round trips (RFC 6298)."""

@@ -20,6 +20,7 @@ class Rota:
         self._nodes = nodes
         self._tried: set[Place] = set()
         self._first: Place | None = None
+        self._began_as_usual = False
         self._failures = 0
         self._has_reached_any = False
         self._backoff_s = _FIRST_BACKOFF_S
@@ -28,13 +29,23 @@ class Rota:
         self._refused: set[Place] = set()
         self.were_all_down = False
 
-    def next(self) -> Place:
+    def peek(self) -> Place:
+        """After a round's first place come those that need no handshake.
+
+        Not if the call began at a new place: it may have been turned away from those on purpose.
+        """
         places = self._nodes.places()
-        if self._tried.issuperset(places):
+        untried = [place for place in places if place not in self._tried] or places
+        if len(untried) == len(places) or not self._began_as_usual:
+            return untried[0]
+        return next(filter(self._nodes.has_idle, untried), untried[0])
+
+    def next(self) -> Place:
+        if self._tried.issuperset(self._nodes.places()):
             self._tried.clear()
-        place = next(place for place in places if place not in self._tried)
-        self._tried.add(place)
-        self._first = self._first or place
+        self._tried.add(place := self.peek())
+        if self._first is None:
+            self._first, self._began_as_usual = place, self._nodes.has_idle(place)
         return place
 
     def note_answer(self, place: Place) -> None:

@@ -10,13 +10,13 @@ from viewq.nodes import Nodes
 
 # A node's failure costs a whole fleet a connection at once, so each client picks a moment.
 _EARLIEST_S = 0.25
-_LATEST_S = 1.75
+_LATEST_S = 10.0  # Within 2 s, a warehouse's handshakes delayed all calls by up to a second.
 _CHECK_S = 0.25
 
 # Full nodes close one standby to take another, so replacements that follow each other slow down.
 _LAPSE_S = 20.0
-_PROMPT_DIALS = 3
-_MAX_DOUBLINGS = 4
+_PROMPT_DIALS = 2
+_MAX_DOUBLINGS = 2
 
 
 class Standby:

@@ -40,7 +40,12 @@ final class Deadlines {
             .filter(due -> due.getValue() < ticks)
             .map(Map.Entry::getKey)
             .toList();
-    expired.forEach(this::clear);
-    expired.forEach(Runnable::run);
+    for (Runnable expiry : expired) {
+      // An earlier one may have cleared it, or set it anew.
+      if (dueTicks.getOrDefault(expiry, ticks) < ticks) {
+        clear(expiry);
+        expiry.run();
+      }
+    }
   }
 }

@@ -1,6 +1,8 @@
 package io.viewq.lab.link;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.time.Duration.ZERO;
+import static java.util.Comparator.comparingInt;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.netty.bootstrap.Bootstrap;
@@ -32,6 +34,8 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -40,16 +44,11 @@ import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A plain HTTP device's connections, as in the manual's recipe: a request at a time, sent to the
- * next node too whenever the answer is missing, late or asks for a retry. A late copy stays open,
- * and the next node may have an idle standby. It is more patient than the recipe, so that a bench
- * at saturation measures no hedging.
+ * A plain HTTP device's connections, by steps 3 to 5 of the manual's recipe: a request at a time,
+ * sent to the next node too whenever the answer is missing, late or asks for a retry.
  */
 final class HttpConnection {
-  private static final Duration PATIENCE = Duration.ofSeconds(2);
-  private static final long PAUSE_AFTER_ALL_NODES_MILLIS = 100;
-  private static final long EARLIEST_STANDBY_MILLIS = 250;
-  private static final long LATEST_STANDBY_MILLIS = 2_000;
+  private static final int MAX_COPIES = 3;
 
   /**
    * A request.
@@ -66,15 +65,20 @@ final class HttpConnection {
       Duration longestWait,
       boolean takesTaskError) {
     static Request get(String path) {
-      return new Request(HttpMethod.GET, path, null, new byte[0], Duration.ZERO, false);
+      return new Request(HttpMethod.GET, path, null, new byte[0], ZERO, false);
     }
 
     static Request post(String path, String key, byte[] body) {
-      return new Request(HttpMethod.POST, path, key, body, Duration.ZERO, false);
+      return new Request(HttpMethod.POST, path, key, body, ZERO, false);
     }
 
     Request waiting(Duration wait) {
       return new Request(method, path, key, body, wait, takesTaskError);
+    }
+
+    /** Whether a late copy can only be replayed, and will be answered soon. */
+    boolean letsLosersFinish() {
+      return longestWait.isZero() && !path.endsWith("/sessions");
     }
 
     Request orTaskError() {
@@ -84,25 +88,32 @@ final class HttpConnection {
 
   private record Call(Request request, String authorization, CompletableFuture<byte[]> result) {}
 
+  private enum Use {
+    IDLE,
+    COPY,
+    /** It awaits an answer that nobody needs: to a ping, or to a copy that has lost. */
+    SPARE
+  }
+
   private final EventLoop loop;
   private final Deadlines deadlines;
-  private final Runnable expiry = this::hedge;
+  private final Runnable expiry = this::attempt;
+  private final InetSocketAddress firstNode;
+  // The next to be tried comes first.
   private final List<InetSocketAddress> nodes;
   private final @Nullable SslContext tls;
+  private final RecipeTimes times = new RecipeTimes();
   // Only the head is in flight. Bounded by the devices that share the connection.
   private final Queue<Call> calls = new ArrayDeque<>();
   private final boolean keepsStandby;
-  private int node;
-  private int failures;
-  private @Nullable Line current;
-  // The call's first copy, once it is late.
-  private @Nullable Line late;
+  // All that are open, with the head's copies in the order of their sending. A new one is dialled
+  // only if its node has no idle one, and each that is in use has a deadline.
+  private final List<Line> lines = new ArrayList<>(2);
+  private int tries;
+  private long beganNanos;
   private @Nullable Future<?> nextAttempt;
-  private boolean isInFlight;
-  // Set once it has answered a ping.
-  private volatile @Nullable Line standby;
+  private volatile boolean hasStandby;
   private boolean isSeekingStandby;
-  private int lostStandbys;
 
   HttpConnection(
       EventLoop loop,
@@ -113,12 +124,13 @@ final class HttpConnection {
     this.tls = tls;
     this.loop = loop;
     this.deadlines = deadlines;
-    this.nodes = nodes;
-    this.keepsStandby = keepsStandby && nodes.size() > 1;
+    this.firstNode = nodes.getFirst();
+    this.nodes = new ArrayList<>(nodes);
+    this.keepsStandby = keepsStandby;
   }
 
   boolean hasStandby() {
-    return standby != null;
+    return hasStandby;
   }
 
   /** Returns the body of a 200, or fails with that of a final refusal. */
@@ -128,7 +140,7 @@ final class HttpConnection {
         () -> {
           calls.add(call);
           if (calls.size() == 1) {
-            attempt();
+            begin();
           }
         });
     return call.result();
@@ -138,19 +150,59 @@ final class HttpConnection {
   void leaveFirstNode() {
     loop.execute(
         () -> {
-          if (node == 0) {
-            failOver();
+          if (nodes.getFirst().equals(firstNode)) {
+            Collections.rotate(nodes, -1);
           }
+          lines.stream().filter(it -> it.node.equals(firstNode)).toList().forEach(this::lost);
         });
   }
 
+  private void begin() {
+    tries = 0;
+    beganNanos = System.nanoTime();
+    putFirst(nodes.getFirst());
+    attempt();
+  }
+
   private void attempt() {
-    isInFlight = true;
-    deadlines.set(expiry, PATIENCE.plus(calls.element().request().longestWait()));
-    if (current == null) {
-      current = new Line(node);
+    if (loop.isShuttingDown()) {
+      return;
     }
-    current.send(calls.element().request(), calls.element().authorization());
+    List<Line> copies = copies();
+    if (copies.size() == MAX_COPIES) {
+      copies.get(1).close(); // The oldest stays, or a slow answer would never get here.
+    }
+    InetSocketAddress node = nodes.getFirst();
+    Collections.rotate(nodes, -1);
+    Line idle = idleAt(node);
+    Line line = idle == null ? new Line(node) : idle;
+    lines.remove(line);
+    lines.add(line);
+    line.use = Use.COPY;
+
+    Call call = calls.element();
+    Duration late = times.lateAfter(call.request(), tries++ / nodes.size());
+    Duration dial = late.plus(times.dialAfter());
+    deadlines.set(expiry, idleAt(nodes.getFirst()) == null ? dial : late);
+    line.send(call.request(), call.authorization(), dial.plus(RecipeTimes.HANG_UP_AFTER));
+  }
+
+  private List<Line> copies() {
+    return lines.stream().filter(line -> line.use == Use.COPY).toList();
+  }
+
+  private @Nullable Line idleAt(InetSocketAddress node) {
+    for (Line line : lines) {
+      if (line.use == Use.IDLE && line.node.equals(node)) {
+        return line;
+      }
+    }
+    return null;
+  }
+
+  /** Those with an idle connection follow it. */
+  private void putFirst(InetSocketAddress first) {
+    nodes.sort(comparingInt(node -> node.equals(first) ? 0 : idleAt(node) == null ? 2 : 1));
   }
 
   private ChannelFuture connect(InetSocketAddress remote, Line line) {
@@ -215,36 +267,42 @@ final class HttpConnection {
 
   private void received(Line line, FullHttpResponse response) {
     int status = response.status().code();
-    if (response.decoderResult().isFailure() || asksForRetry(status)) {
+    if (response.decoderResult().isFailure() || status == 503 || status == 504) {
       lost(line);
       return;
     }
-    if (line.isPinging) {
-      line.isPinging = false;
-      isSeekingStandby = false;
-      standby = line;
-      return;
+    boolean isCopy = line.use == Use.COPY;
+    line.rest();
+    if (!isCopy) {
+      hasStandby = placesForStandby().isEmpty();
+    } else if (status == 429 || status == 507) {
+      if (tries % 4 == 0) {
+        line.close();
+      }
+      retryAfter(Duration.ofSeconds(response.headers().getInt(HttpHeaderNames.RETRY_AFTER, 1)));
+    } else {
+      decide(line.node, status, ByteBufUtil.getBytes(response.content()));
     }
-    Line other = line.equals(late) ? current : late;
-    if (other != null) {
-      other.close();
-    }
-    if (nextAttempt != null) {
-      nextAttempt.cancel(/* mayInterruptIfRunning= */ false);
-      nextAttempt = null;
-    }
-    late = null;
-    current = line;
-    node = line.node;
-    endAttempt();
-    failures = 0;
+  }
+
+  private void decide(InetSocketAddress node, int status, byte[] body) {
     Call call = calls.remove();
+    Request request = call.request();
+    callNextAttemptOff();
+    for (Line loser : copies()) {
+      if (keepsStandby && (status == 200 || status == 409) && request.letsLosersFinish()) {
+        loser.use = Use.SPARE;
+      } else {
+        loser.close();
+      }
+    }
+    times.noteAnswer(request, Duration.ofNanos(System.nanoTime() - beganNanos));
+    putFirst(node);
     seekStandby(call.authorization());
     if (!calls.isEmpty()) {
-      attempt();
+      begin();
     }
-    byte[] body = ByteBufUtil.getBytes(response.content());
-    if (status == 200 || (call.request().takesTaskError() && (status == 404 || status == 409))) {
+    if (status == 200 || (request.takesTaskError() && (status == 404 || status == 409))) {
       call.result().complete(body);
     } else {
       call.result()
@@ -252,94 +310,95 @@ final class HttpConnection {
     }
   }
 
-  private static boolean asksForRetry(int status) {
-    return status == 429 || status == 503 || status == 504 || status == 507;
+  private void lost(Line line) {
+    line.close();
+    if (line.use == Use.COPY) {
+      retryAfter(tries % nodes.size() == 0 ? times.pauseAfter(tries / nodes.size() - 1) : ZERO);
+    }
+  }
+
+  private void retryAfter(Duration pause) {
+    callNextAttemptOff();
+    if (!loop.isShuttingDown()) {
+      nextAttempt = loop.schedule(expiry, RecipeTimes.spread(pause).toMillis(), MILLISECONDS);
+    }
+  }
+
+  private void callNextAttemptOff() {
+    deadlines.clear(expiry);
+    if (nextAttempt != null) {
+      nextAttempt.cancel(/* mayInterruptIfRunning= */ false);
+      nextAttempt = null;
+    }
+  }
+
+  /** Returns none if two nodes have a connection, or the only one has two. */
+  private List<InetSocketAddress> placesForStandby() {
+    for (Line line : lines.subList(Math.min(1, lines.size()), lines.size())) {
+      if (nodes.size() == 1 || !line.node.equals(lines.getFirst().node)) {
+        return List.of();
+      }
+    }
+    return lines.isEmpty() || nodes.size() == 1
+        ? nodes
+        : nodes.stream().filter(node -> !node.equals(lines.getFirst().node)).toList();
   }
 
   private void seekStandby(String authorization) {
-    if (keepsStandby && standby == null && !isSeekingStandby) {
+    if (keepsStandby && !isSeekingStandby && !placesForStandby().isEmpty()) {
       isSeekingStandby = true;
-      long delayMillis =
-          ThreadLocalRandom.current().nextLong(EARLIEST_STANDBY_MILLIS, LATEST_STANDBY_MILLIS);
+      long delayMillis = times.standbyAfter(System.nanoTime()).toMillis();
       var _ = loop.schedule(() -> dialStandby(authorization), delayMillis, MILLISECONDS);
     }
   }
 
   private void dialStandby(String authorization) {
-    Line line = new Line((node + 1 + lostStandbys % (nodes.size() - 1)) % nodes.size());
-    line.isPinging = true;
-    line.send(Request.get("/live"), authorization);
-  }
-
-  private void lost(Line line) {
-    line.close();
-    if (line.equals(current)) {
-      failOver();
-    } else if (line.equals(late)) {
-      late = null;
-    } else {
-      standby = null;
-      isSeekingStandby = false;
-      lostStandbys++;
+    isSeekingStandby = false;
+    List<InetSocketAddress> places = placesForStandby();
+    if (!places.isEmpty()) {
+      times.noteStandbyDial(System.nanoTime());
+      Line line = new Line(places.get(ThreadLocalRandom.current().nextInt(places.size())));
+      lines.add(line);
+      line.send(Request.get("/live"), authorization, RecipeTimes.HANG_UP_AFTER);
     }
-  }
-
-  private void hedge() {
-    if (late == null) {
-      late = current;
-      current = null;
-    }
-    failOver();
-  }
-
-  private void failOver() {
-    if (current != null) {
-      current.close();
-    }
-    current = standby;
-    standby = null;
-    node = current == null ? (node + 1) % nodes.size() : current.node;
-    if (endAttempt() && !loop.isShuttingDown()) {
-      long pauseMillis = ++failures % nodes.size() == 0 ? PAUSE_AFTER_ALL_NODES_MILLIS : 0;
-      nextAttempt = loop.schedule(this::attempt, pauseMillis, MILLISECONDS);
-    }
-  }
-
-  /** Returns whether a request was in flight. */
-  private boolean endAttempt() {
-    boolean wasInFlight = isInFlight;
-    isInFlight = false;
-    deadlines.clear(expiry);
-    return wasInFlight;
   }
 
   /** One connection to one node. */
   private final class Line extends SimpleChannelInboundHandler<FullHttpResponse> {
-    final int node;
-    boolean isPinging;
+    final InetSocketAddress node;
+    Use use = Use.SPARE;
+    private final Runnable timeout = this::end;
     private @Nullable ChannelFuture connecting;
     private boolean isClosed;
 
-    Line(int node) {
+    Line(InetSocketAddress node) {
       this.node = node;
     }
 
-    void send(Request request, String authorization) {
-      InetSocketAddress remote = nodes.get(node);
-      ChannelFuture opened = connecting == null ? connect(remote, this) : connecting;
+    void send(Request request, String authorization, Duration allowed) {
+      deadlines.set(timeout, allowed);
+      ChannelFuture opened = connecting == null ? connect(node, this) : connecting;
       connecting = opened;
       opened.addListener(
           outcome -> {
             if (outcome.isSuccess()) {
-              write(opened.channel(), remote, request, authorization);
+              write(opened.channel(), node, request, authorization);
             } else {
               end();
             }
           });
     }
 
+    void rest() {
+      deadlines.clear(timeout);
+      use = Use.IDLE;
+    }
+
     void close() {
       isClosed = true;
+      deadlines.clear(timeout);
+      lines.remove(this);
+      hasStandby &= placesForStandby().isEmpty();
       if (connecting != null && connecting.channel().isOpen()) {
         var _ = connecting.channel().close();
       }

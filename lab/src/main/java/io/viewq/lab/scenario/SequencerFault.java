@@ -1,6 +1,7 @@
 package io.viewq.lab.scenario;
 
 import io.viewq.admin.local.LocalNode;
+import io.viewq.lab.link.RecipeTimes;
 import io.viewq.lab.stage.Outage;
 import io.viewq.lab.stage.PythonDevices;
 import io.viewq.lab.stage.Script;
@@ -43,6 +44,10 @@ enum SequencerFault implements Script {
   private void playFor(List<Waiters> judged, Stage stage) throws IOException, InterruptedException {
     stage.trials(
         trial -> {
+          if (this == SILENT_FOR_PYTHON) {
+            // Without a standby, the recipe waits for a second or two before it dials.
+            Thread.sleep(RecipeTimes.STANDBY_WITHIN);
+          }
           LocalNode victim = stage.groups().busiestSequencer();
           List<Outage> outages =
               judged.stream().map(it -> new Outage(stage, it, medianMillis, worstMillis)).toList();

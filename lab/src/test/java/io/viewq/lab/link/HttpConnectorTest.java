@@ -13,9 +13,13 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.LinkedBlockingQueue;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -54,10 +58,10 @@ class HttpConnectorTest {
   }
 
   @Test
-  void aLateCopyStaysOpenWhileTheStandbyGetsAnother() throws Exception {
-    CompletableFuture<HttpExchange> first = new CompletableFuture<>();
-    List<Address> nodes =
-        List.of(node(first::complete), node(_ -> reply(first.join(), 200, REPLAYED_CLAIM)));
+  void aLateCopyStaysOpenWhileTheStandbyGetsAnotherAndBothKeepTheirConnections() throws Exception {
+    BlockingQueue<HttpExchange> copies = new LinkedBlockingQueue<>();
+    List<Address> nodes = List.of(node(copies::add), node(copies::add));
+    Set<InetSocketAddress> connections = new HashSet<>();
 
     try (HttpConnector connector = new HttpConnector(nodes, Credentials.NONE, 1, 1)) {
       Link link = connector.open("z", "w").get();
@@ -65,8 +69,17 @@ class HttpConnectorTest {
         Thread.sleep(10);
       }
 
-      assertThat(link.send(new Operation.Claim("q")).get().tookEffect()).isTrue();
-      assertThat(claimKeys).containsExactly("s:1", "s:1");
+      for (int i = 0; i < 2; i++) {
+        CompletableFuture<Answer> answer = link.send(new Operation.Claim("q"));
+        HttpExchange first = copies.take();
+        HttpExchange second = copies.take();
+        reply(first, 200, REPLAYED_CLAIM);
+        assertThat(answer.get().tookEffect()).isTrue();
+        reply(second, 200, REPLAYED_CLAIM);
+        connections.addAll(List.of(first.getRemoteAddress(), second.getRemoteAddress()));
+      }
+      assertThat(claimKeys).containsExactly("s:1", "s:1", "s:2", "s:2");
+      assertThat(connections).hasSize(2);
     }
   }
 
