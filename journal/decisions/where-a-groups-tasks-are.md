@@ -38,4 +38,4 @@ The child starts with all its ancestor's rows, and purges the others' as it runs
 ## Not yet on the rule
 
 `recover` still postpones a lost child whenever its parent is about to serve with data, without asking whether that state has made the split. That errs towards waiting.
-But by reading, it does not wait for a parent that lacks a majority. `--start-empty` then gives the child up, though one of the parent's disks may be from before the split. The nodes' reports lack the count that would tell.
+So does its [wait for a parent that lacks a majority](../bugs/a-child-began-empty-before-its-parent-was-asked.md).

@@ -51,14 +51,17 @@ class UndoFromOneDiskTest extends InProcessClusterScenario {
   }
 
   @Test
-  @KnownIssue("a fenced replica has applied its whole log, and is then the only copy")
-  void withTheHostLostTooAnUndoingAppliesTheTail() throws Exception {
+  @KnownIssue("a fenced replica has applied its whole log, so nothing can begin from less of it")
+  void withTheHostLostTooOnlyAForcedUndoingTakesTheDiskAndItAppliesTheTail() throws Exception {
     loseTheSiteAndPromote(SITES + ",-,-,-"); // The directory must outlive hq.
     cluster.install(followers[0], cluster.files());
     cluster.start(4, 5, 6);
     awaitFencedCopyAt(sequencer);
     cluster.crash(1, 2, 3);
 
+    Outcome unforced = cluster.viewq(UNDO.replace(" --force", ""));
+    assertThat(unforced.exitCode()).as("%s", unforced).isEqualTo(ExitCode.REFUSED.number());
+    assertThat(unforced.err()).contains("reported as aborted");
     succeed(cluster.viewq(UNDO));
 
     assertThat(cluster.readyIn("wh01-a", sequencer)).isGreaterThan(acknowledged.get());

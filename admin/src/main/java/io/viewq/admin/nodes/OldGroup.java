@@ -1,6 +1,7 @@
 package io.viewq.admin.nodes;
 
 import static java.util.Comparator.comparing;
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.stream.Collectors.toMap;
 
@@ -252,13 +253,33 @@ public final class OldGroup {
    * side: they lack what the promotion has kept, or end in what the others may have aborted.
    */
   public boolean cannotVouchFor(long position) {
-    boolean mayHaveOldReplica = !replicas.isEmpty() || !problems.isEmpty();
-    return mayHaveOldReplica
-        && isMajorityUnread()
-        && (position < old.keptTo() || position > surePosition());
+    return mayEndInAborted(position) || (isMinority() && position < old.keptTo());
   }
 
-  private boolean isMajorityUnread() {
+  /** Whether that is so for the second reason. */
+  public boolean mayEndInAborted(long position) {
+    return isMinority() && position > surePosition();
+  }
+
+  private boolean isMinority() {
+    boolean mayHaveOldReplica = !replicas.isEmpty() || !problems.isEmpty();
+    return mayHaveOldReplica && isMajorityUnread();
+  }
+
+  /** Whether the newest old disk has served since that earlier promotion, and may have events. */
+  public boolean mayHaveChangedTasksSince(Fence.Group earlier) {
+    NodeId source = source().orElse(null);
+    if (source == null
+        || LogEnds.parse(requireNonNull(replicas.get(source)).logEnd()).epoch().era()
+            <= earlier.era()) {
+      return false;
+    }
+    Page page = fetch(source, new Question(old.group(), Math.max(0, earlier.keptTo()), 0));
+    return !page.changes().isEmpty() || !page.whole() || page.next() != 0;
+  }
+
+  /** If not, the old side can confirm nothing more, and all that it has confirmed was read. */
+  public boolean isMajorityUnread() {
     // One that has kept its seat may have left out what only it and an unread one had.
     int unread = asked.size() == replicas.size() ? 0 : old.nodes().size() - replicas.size();
     return Majority.spare(unread, rosterSize) >= 0;

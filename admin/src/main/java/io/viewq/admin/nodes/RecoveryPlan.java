@@ -252,7 +252,8 @@ public record RecoveryPlan(
 
   /**
    * Postpones the {@link #lostChildren} among those groups. So too any whose parent is yet to go on
-   * from a copy, since that holds their tasks as well.
+   * from a copy, since that holds their tasks as well. A parent without a majority may: any of its
+   * disks may be from before the split.
    */
   RecoveryPlan awaitingCopiesOf(Set<Integer> groups) {
     List<Integer> lost = lostChildren();
@@ -261,6 +262,7 @@ public record RecoveryPlan(
       if (lost.contains(split.child())
           && (groups.contains(split.child())
               || later.contains(split.parent())
+              || withoutMajority().contains(split.parent())
               || steps.stream()
                   .anyMatch(it -> it.group() == split.parent() && it.newest().hasData()))) {
         later.add(split.child());

@@ -98,6 +98,21 @@ class RecoveryPlanTest {
     assertThat(lost.awaitingCopiesOf(Set.of()).withoutData()).containsExactly(0, 2);
   }
 
+  @Test
+  void aChildIsNotStartedEmptyWhileItsParentLacksAMajority() {
+    NodeReport oldDisk = holding(1, DATA, 0);
+
+    RecoveryPlan plan =
+        planSplit(silent(1), holding(2, null, 0, 2), holding(3, null, 2))
+            .awaitingCopiesOf(Set.of());
+    RecoveryPlan later = planSplit(oldDisk, holding(2, null, 0, 2), holding(3, null, 2));
+
+    assertThat(plan.withoutMajority()).containsExactly(0);
+    assertThat(plan.withoutData()).isEmpty();
+    assertThat(plan.postponed()).containsExactly(2);
+    assertThat(later.steps()).map(RecoveryPlan.Step::group).containsExactly(0);
+  }
+
   /** Plans for three nodes, whose map does not yet show that group 2, split off 0, has served. */
   private static RecoveryPlan planSplit(NodeReport... reports) {
     List<NodeId> nodes = List.of(new NodeId(1), new NodeId(2), new NodeId(3));

@@ -17,7 +17,8 @@ abstract class ChangeCommand extends DirectoryCommand {
 
   @Option(
       names = "--force",
-      description = "Go ahead even if the failure of one rack or site could then stop a group.")
+      description =
+          "Go ahead even if the failure of one rack or site could then stop a group, or if unheard nodes may have a site that is given up.")
   private boolean force;
 
   /** Reads what {@link #change} depends on. */

@@ -59,7 +59,7 @@ final class PromoteCommand extends DirectoryCommand {
   @Option(
       names = "--force",
       description =
-          "Undo a promotion although it has been resumed, or the host has changed tasks since.")
+          "Undo a promotion although it has been resumed, the host has changed tasks since, or the last old disk may end in aborted operations.")
   private boolean force;
 
   @Option(names = "--dry-run", description = "Only show what it would go on from.")
@@ -101,18 +101,32 @@ final class PromoteCommand extends DirectoryCommand {
     carryOut(plan, directory);
   }
 
+  /** Where the host no longer serves, a stale disk is the best that is left. */
   private void requireSoundOldDisks(PromotionPlan plan) throws InterruptedException {
-    if (plan.serving().isEmpty()) {
+    if (!plan.isUndo()) {
       return;
     }
+    List<Integer> serving = plan.servingNumbers();
+    List<Integer> groups;
     try (Nodes nodes = Nodes.of(reached)) {
-      List<Integer> groups = plan.groupsWithDoubtfulDisks(nodes);
-      if (!groups.isEmpty()) {
-        throw new CommandException(
-            ExitCode.REFUSED,
-            "most old disks of groups %s are missing, and the others lack confirmed operations, or end in some that may have been reported as aborted. So nothing was changed. Start the other old nodes with their data. Or go on where %s serves, bring the rest over with 'viewq standby gap %2$s', and go home with 'viewq standby discard' and 'viewq standby switch'"
-                .formatted(Terminal.ranges(groups), site));
-      }
+      groups =
+          plan.groupsWithDisks(
+              (old, position) ->
+                  serving.contains(old.group())
+                      ? old.cannotVouchFor(position)
+                      : !force && old.mayEndInAborted(position),
+              nodes);
+    }
+    if (groups.stream().anyMatch(serving::contains)) {
+      throw new CommandException(
+          ExitCode.REFUSED,
+          "most old disks of groups %s are missing, and the others lack confirmed operations, or end in some that may have been reported as aborted. So nothing was changed. Start the other old nodes with their data. Or go on where %s serves, bring the rest over with 'viewq standby gap %2$s', and go home with 'viewq standby discard' and 'viewq standby switch'"
+              .formatted(Terminal.ranges(groups), site));
+    } else if (!groups.isEmpty()) {
+      throw new CommandException(
+          ExitCode.REFUSED,
+          "most old disks of groups %s are missing, and the others end in operations that may have been reported as aborted. So nothing was changed. Start the other old nodes with their data, or the nodes of %s. If all those are lost, restore a backup as docs/operating/losing-a-site.md says. Only to apply those operations all the same, add --force"
+              .formatted(Terminal.ranges(groups), plan.before().site(site).orElseThrow().place()));
     }
   }
 
@@ -136,30 +150,64 @@ final class PromoteCommand extends DirectoryCommand {
 
   private void carryOut(PromotionPlan plan, DirectoryClient directory)
       throws IOException, InterruptedException {
-    Topology promoted = plan.before();
-    if (plan.isNew()) {
-      MapPage made = commit(directory, Proposal.of(plan.change()));
-      updateMaps(made);
-      promoted = made.map();
-    }
+    Topology promoted = reseat(plan, directory);
     if (KeptPositions.fenceIn(promoted, site).isEmpty()) {
       conclude(
           promoted,
           "No group of %s has lost its majority, so nothing is missing. 'viewq cluster wait' shows their moves."
               .formatted(site));
       return;
+    } else if (!force) {
+      turnBackForLateWork(plan, promoted, directory);
     }
     ReseatedGroups recovery = plan.recoveryIn(promoted, mayStartEmpty);
+    report(begin(plan, recovery, directory), /* hasBegun= */ !recovery.groups().isEmpty());
+  }
+
+  private Topology reseat(PromotionPlan plan, DirectoryClient directory)
+      throws IOException, InterruptedException {
+    if (!plan.isNew()) {
+      return plan.before();
+    }
+    MapPage made = commit(directory, Proposal.of(plan.change()));
+    updateMaps(made);
+    return made.map();
+  }
+
+  /** Returns the map that shows what the groups have kept. */
+  private Topology begin(PromotionPlan plan, ReseatedGroups recovery, DirectoryClient directory)
+      throws IOException, InterruptedException {
     requireAllServe(recovery, recovery.recover(() -> cluster.reach(output), output.progress()));
     Topology map = awaitPositions(directory);
-    long version = promoted.version();
     Optional<MapChange> dating =
         KeptPositions.fenceIn(map, site)
-            .filter(it -> it.version() <= version)
+            .filter(it -> it.version() <= recovery.version())
             .flatMap(plan::datingOf);
-    report(
-        dating.isEmpty() ? map : commit(directory, Proposal.of(dating.get())).map(),
-        /* hasBegun= */ !recovery.groups().isEmpty());
+    return dating.isEmpty() ? map : commit(directory, Proposal.of(dating.get())).map();
+  }
+
+  /** The side that an undoing leaves confirms writes until it hears of that. */
+  private void turnBackForLateWork(PromotionPlan plan, Topology undone, DirectoryClient directory)
+      throws IOException, InterruptedException {
+    List<Integer> groups;
+    try (Nodes nodes = Nodes.of(reached)) {
+      groups = new LateWork(site, undone, plan.servingNumbers()).groupsWithAny(nodes);
+    }
+    if (groups.isEmpty()) {
+      return;
+    }
+    String place = KeptPositions.fenceIn(undone, site).orElseThrow().place();
+    output.progress().printf("%s has confirmed more meanwhile, so %s stays there.%n", place, site);
+    PromotionPlan back =
+        PromotionPlan.make(directory, cluster.reach(output), undone, site, place).orElseThrow();
+    back.requirePossible(/* mayStartEmpty= */ false);
+    var _ =
+        begin(
+            back, back.recoveryIn(reseat(back, directory), /* mayStartEmpty= */ false), directory);
+    throw new CommandException(
+        ExitCode.REFUSED,
+        "groups %s confirmed changes of tasks just before the undoing, so that was taken back. %s serves at %s with nothing lost, but its sessions have ended. %s"
+            .formatted(Terminal.ranges(groups), site, place, WorkSincePromotion.waysOn(site)));
   }
 
   private void report(Topology map, boolean hasBegun) {

@@ -39,6 +39,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.TreeMap;
+import java.util.function.BiPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -172,19 +173,25 @@ record PromotionPlan(
         .toList();
   }
 
+  List<Integer> servingNumbers() {
+    return serving().stream().map(Health.Group::group).toList();
+  }
+
   /**
-   * Returns those of the {@link #serving} groups for which an undoing would take a disk that
-   * {@linkplain OldGroup#cannotVouchFor cannot stand for the old side}. A fenced replica has
-   * applied its whole log, and cannot leave its tail out.
+   * Returns the groups for which an undoing would take a disk that is in doubt. A fenced replica
+   * has applied its whole log, and cannot leave its tail out.
+   *
+   * @param isInDoubt takes the old group, and the position of such a disk
    */
-  List<Integer> groupsWithDoubtfulDisks(Nodes nodes) throws InterruptedException {
-    List<Integer> serving = serving().stream().map(Health.Group::group).toList();
+  List<Integer> groupsWithDisks(BiPredicate<OldGroup, Long> isInDoubt, Nodes nodes)
+      throws InterruptedException {
+    List<Integer> reseated = SiteLoss.reseatedGroups(before, after);
     return OldGroup.allOf(KeptPositions.fencesIn(before, change.site()), before, nodes).stream()
-        .filter(old -> serving.contains(old.group()))
+        .filter(old -> reseated.contains(old.group()))
         .filter(
             old ->
                 copies.seatedIn(after, old.group()).stream()
-                    .anyMatch(it -> old.cannotVouchFor(it.position())))
+                    .anyMatch(it -> isInDoubt.test(old, it.position())))
         .map(OldGroup::group)
         .toList();
   }
@@ -197,10 +204,7 @@ record PromotionPlan(
           "%s is serving%s, so nothing was changed. 'viewq standby switch %1$s --to %s' moves it with nothing lost"
               .formatted(
                   change.site(),
-                  serving.isEmpty()
-                      ? ""
-                      : " groups "
-                          + Terminal.ranges(serving.stream().map(Health.Group::group).toList()),
+                  serving.isEmpty() ? "" : " groups " + Terminal.ranges(servingNumbers()),
                   change.to()));
     } else if (!isNew()) {
       return; // The groups that can begin should, and the command then names the others.

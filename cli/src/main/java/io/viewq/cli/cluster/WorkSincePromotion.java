@@ -65,8 +65,13 @@ record WorkSincePromotion(String site, Topology map, List<Health.Group> serving)
   private CommandException refusal(String cause) {
     return new CommandException(
         ExitCode.REFUSED,
-        "%s, so an undoing could lose confirmed work, and nothing was changed. To keep it, go on where %s serves, and go home with 'viewq standby discard' and 'viewq standby switch'. Or add --force, and then bring it over with 'viewq standby gap %2$s --export DIR'"
-            .formatted(cause, site));
+        "%s, so an undoing could lose confirmed work, and nothing was changed. %s"
+            .formatted(cause, waysOn(site)));
+  }
+
+  static String waysOn(String site) {
+    return "To keep that work, go on where %s serves, and go home with 'viewq standby discard' and 'viewq standby switch'. Or add --force, and then bring it over with 'viewq standby gap %1$s --export DIR'"
+        .formatted(site);
   }
 
   /** A group that has been split off since goes on in its ancestor's positions. */

@@ -297,7 +297,11 @@ public final class RecoverCommand implements Callable<Integer> {
 
   private static String whyLeftOut(RecoveryPlan present) {
     if (!present.withoutMajority().isEmpty()) {
-      return noMajority(present);
+      return noMajority(present)
+          + (present.postponed().isEmpty()
+              ? ""
+              : " Until then, %s cannot be started empty: the groups from before the split may have those tasks."
+                  .formatted(present.describe(present.postponed())));
     }
     if (!present.beingCopied().isEmpty()) {
       return "a node is still making what may be the last copy of %s, or does not answer GET /v1/node/set-aside. Run this again in a while, without --start-empty."

@@ -88,6 +88,7 @@ public final class Editor {
 
   private void requireSafe(Proposal proposal, Topology map, Topology next) {
     SiteChanges.requireLevel(proposal, map, next);
+    SiteChanges.requireNoPromotionPassedOver(proposal, map, next);
     DirectoryRecovery.requireNoNewGroups(map, next);
     new Transitions(proposal, map, next).requireAllowed();
     if (!next.nodes().equals(map.nodes())) {

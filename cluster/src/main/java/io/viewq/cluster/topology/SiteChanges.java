@@ -49,22 +49,47 @@ record SiteChanges(ClusterConfig cluster, Editor editor) {
     next = editor.adapt(map, retireAll(next, staying));
     next = reseat(next, site.name(), next.stayingAt(site.name()), _ -> true);
     requireNoCopiesPassedOver(map, next, site.name());
-    requireNoPromotionPassedOver(map, next, site);
     return next;
   }
 
-  /** A map that has reseated the groups could no longer take a forgotten promotion back. */
-  private static void requireNoPromotionPassedOver(Topology before, Topology after, Site site) {
-    Standby standby = site.standby();
-    if (standby == null || Fences.of(after, site.name()).equals(site.fences())) {
+  /**
+   * A map that has reseated a site's groups could no longer take a forgotten promotion back. The
+   * directory may have forgotten the standby too, so any other site may be its host.
+   *
+   * @throws ConfigException if the change gives up a site while such nodes are unheard
+   */
+  static void requireNoPromotionPassedOver(Proposal proposal, Topology before, Topology after) {
+    String lost =
+        switch (proposal.change()) {
+          case MapChange.ReplaceSite change -> change.site();
+          case MapChange.RemoveSite change -> change.site();
+          default -> "";
+        };
+    if (!UnheardNodes.mayKnowOfPromotion(before)
+        || Fences.of(after, lost).equals(Fences.of(before, lost))) {
       return;
     }
     List<NodeId> unheard =
-        UnheardNodes.in(before).stream().filter(standby.keepers()::contains).toList();
-    if (!unheard.isEmpty()) {
+        UnheardNodes.in(before).stream()
+            .filter(it -> !List.of("", lost).contains(before.member(it).site()))
+            .toList();
+    List<NodeId> keepers =
+        Standbys.of(before, lost).stream()
+            .flatMap(it -> it.keepers().stream())
+            .filter(unheard::contains)
+            .toList();
+    String doubt =
+        "the directory has not heard from %s since it was recovered, and %s may have been promoted there and have gone on. Start or replace those nodes. ";
+    if (!keepers.isEmpty()) {
       throw new ConfigException(
-          "the directory has not heard from %s since it was recovered, and %s may have been promoted there and have gone on. Start or replace those nodes. Only if the standby is lost too, give that up with 'viewq standby remove %2$s --force'"
-              .formatted(unheard, site.name()));
+          doubt.formatted(keepers, lost)
+              + "Only if the standby is lost too, give that up with 'viewq standby remove %s --force'"
+                  .formatted(lost));
+    } else if (!unheard.isEmpty() && !proposal.force()) {
+      throw new ConfigException(
+          doubt.formatted(unheard, lost)
+              + "Only if their disks are lost too, or %s never had a standby there, add --force"
+                  .formatted(lost));
     }
   }
 

@@ -8,7 +8,6 @@ import io.viewq.cluster.config.ConfigException;
 import io.viewq.group.Epoch;
 import io.viewq.group.Lineup;
 import io.viewq.group.NodeId;
-import io.viewq.protocol.testing.KnownIssue;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -267,22 +266,37 @@ class PromotionsTest {
 
     assertRefused(replace, "may have been promoted there");
 
-    cluster.make(new MapChange.RemoveStandby("a")).make(replace);
+    cluster.make(new MapChange.RemoveStandby("a")).make(forced(replace));
     assertThat(cluster.map.group(2).owesEra()).isTrue();
   }
 
   @Test
-  @KnownIssue("a map that has reseated a group looks like one that has had its promotion")
-  void aDirectoryThatHasForgottenTheStandbyTooReplacesTheSiteAndLosesItsPromotion() {
+  void aSiteIsNotGivenUpWhileAnyOtherMayKnowOfAStandbyAndItsPromotion() {
     Topology before = cluster.make(new MapChange.RemoveStandby("a")).map;
     Topology promoted =
         cluster.make(new MapChange.AddStandby("a", "h", 1, 0)).make(promote("h")).map;
     cluster.map = UnheardNodes.marking(before, keepers);
+    MapChange replace = new MapChange.ReplaceSite("a", nodes(1, 2, 3), cluster.newcomers("..."));
 
-    cluster.make(new MapChange.ReplaceSite("a", nodes(1, 2, 3), cluster.newcomers("...")));
+    assertRefused(replace, "may have been promoted there");
+    assertRefused(new MapChange.RemoveSite("a", List.of(2, 3)), "may have been promoted there");
 
-    assertThat(new Adoption(cluster.map, promoted).adopted().replicasOf(2))
-        .doesNotContainAnyElementsOf(promoted.replicasOf(2));
+    cluster.make(new MapChange.Remind(promoted));
+    keepers.forEach(it -> cluster.make(new MapChange.Started(it)));
+    assertThat(cluster.make(replace).map.replicasOf(2)).isEqualTo(promoted.replicasOf(2));
+  }
+
+  @Test
+  void aLostSitesOwnUnheardNodesDoNotKeepItFromBeingReplaced() {
+    cluster.map = UnheardNodes.marking(cluster.map, nodes(4, 5, 6));
+
+    cluster.make(new MapChange.ReplaceSite("b", nodes(4, 5, 6), cluster.newcomers("...")));
+
+    assertThat(cluster.map.group(4).owesEra()).isTrue();
+  }
+
+  private static Proposal forced(MapChange change) {
+    return new Proposal(change, /* dryRun= */ false, /* force= */ true);
   }
 
   @Test
