@@ -9,7 +9,6 @@ import io.viewq.admin.ExitCode;
 import io.viewq.admin.text.Json;
 import io.viewq.cli.CommandTest.Outcome;
 import io.viewq.client.ViewqClient;
-import io.viewq.protocol.testing.KnownIssue;
 import io.viewq.protocol.wire.Enqueue;
 import io.viewq.protocol.wire.Label;
 import io.viewq.protocol.wire.NewTask;
@@ -252,16 +251,34 @@ class ImportOutcomeTest {
   }
 
   @Test
-  @KnownIssue(
-      "`after` binds a step to whichever task has the id, even one that the request conflicts with")
-  void aNewStepGoesAheadIfOtherWorkHasTheIdOfTheRowThatItWaitsFor() throws IOException {
-    succeed(load("taken", "id,bin\npick-1,A\n"));
+  void newStepsAreLeftOutIfOtherWorkHasTheIdOfARowBeforeThem() throws IOException {
+    succeed(load("taken", "id,bin\npick-1,A\npick-2,B\n"));
     succeed(cluster.viewq("complete taken pick-1 " + claim("taken")));
+    String rows = "id,after,bin\n%s,,C\npick-2,,B\npack-9,%1$s,C\nship-9,pack-9,C\npack-2,pick-2,B\n";
 
-    assertRefused(load("taken", "id,after,bin\npick-1,,C\npack-9,pick-1,C\n"), "differs");
+    assertRefused(
+        load("taken", rows.formatted("pick-1")),
+        "differs",
+        "line 4: The task 'pack-9' in taken is not added, because its `after` names 'pick-1'",
+        "2 tasks were not added, because `after` names such a row");
 
-    // It should be left out, since nothing was picked from that bin.
-    assertThat(succeed(cluster.viewq("task taken pack-9")).out()).contains("ready");
+    assertThat(cluster.viewq("task taken pack-9").exitCode()).isNotZero();
+    assertThat(cluster.viewq("task taken ship-9").exitCode()).isNotZero();
+    assertThat(succeed(cluster.viewq("task taken pack-2")).out()).contains("blocked");
+    assertThat(succeed(load("taken", rows.formatted("pick-9"))).out()).contains("3 tasks were added");
+  }
+
+  @Test
+  void aPickIsNotReopenedBehindItsPack() throws IOException {
+    String order = "id,after,on_cancelled\npick-1,,\npack,pick-1,continue\n";
+    succeed(load("behind", order));
+    succeed(cluster.viewq("cancel behind pick-1"));
+
+    assertBad(load("behind --reopen-cancelled", order), "would not wait for 'pick-1'");
+
+    succeed(cluster.viewq("cancel behind pack"));
+    succeed(load("behind --reopen-cancelled", order));
+    assertThat(succeed(cluster.viewq("task behind pack")).out()).contains("blocked");
   }
 
   @Test

@@ -5,6 +5,7 @@ import io.viewq.protocol.wire.OnCancelled;
 import io.viewq.protocol.wire.TaskInfo;
 import io.viewq.protocol.wire.TaskState;
 import java.io.IOException;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,6 +22,9 @@ public final class AfterCheck {
   private final Spool spool;
   private final MadeUpIds ids;
   private final AwaitedIds awaited;
+
+  /** Of the rows that wait or are waited for, those that would add no task. */
+  private final BitSet takenLines = new BitSet();
 
   public AfterCheck(Spool spool, MadeUpIds ids) throws IOException, InterruptedException {
     this.spool = spool;
@@ -53,20 +57,58 @@ public final class AfterCheck {
   }
 
   /** See {@link RepeatedSteps}. It must come before {@link #checkOutside}. */
-  public void checkRepeats(TaskReader reader, BadRows bad)
+  public void checkRepeats(TaskReader reader, boolean reopensCancelled, BadRows bad)
       throws IOException, InterruptedException {
     if (!spool.hasSteps()) {
       return;
     }
-    RepeatedSteps steps =
-        new RepeatedSteps(reader, (zone, id) -> awaited.of(zone, id) == Standing.EXPECTED, bad);
+    RepeatedSteps steps = new RepeatedSteps(reader, this::isAwaitedRow, reopensCancelled, bad);
     spool.forEachRow(
         (to, row) -> {
-          if (row.task().getAfterCount() > 0) {
-            steps.check(to.zone(), ids.named(to, row).getId(), row);
+          if (row.task().getAfterCount() > 0 || isAwaitedRow(to.zone(), row.task().getId())) {
+            reader.read(
+                to.zone(),
+                ids.named(to, row).getId(),
+                own ->
+                    own.filter(it -> !reopensCancelled || it.getState() != TaskState.CANCELLED)
+                        .ifPresent(
+                            task -> {
+                              takenLines.set(Math.toIntExact(row.line()));
+                              steps.check(to.zone(), row, task);
+                            }));
           }
         });
     reader.finish();
+  }
+
+  private boolean isAwaitedRow(String zone, String id) {
+    return awaited.of(zone, id) == Standing.EXPECTED;
+  }
+
+  /**
+   * Whether the row's id is taken, and other rows wait for it. The cluster would have them wait for
+   * whichever task has that id, so they must not be sent until it has said that this is the row's.
+   */
+  boolean mayBeOtherWork(String zone, Batch.Row row) {
+    return isTaken(row) && awaited.of(zone, row.task().getId()) != Standing.UNMET;
+  }
+
+  /** Takes the id of a row that will not be added, for the sake of other work. */
+  void noteLeftOut(String zone, String id) {
+    awaited.set(zone, id, Standing.LEFT_OUT);
+  }
+
+  /** Returns an id that {@link #noteLeftOut} has heard of, if the row is new and waits for one. */
+  Optional<String> leftOutStepOf(String zone, Batch.Row row) {
+    return isTaken(row)
+        ? Optional.empty()
+        : row.task().getAfterList().stream()
+            .filter(id -> awaited.of(zone, id) == Standing.LEFT_OUT)
+            .findFirst();
+  }
+
+  private boolean isTaken(Batch.Row row) {
+    return takenLines.get(Math.toIntExact(row.line()));
   }
 
   /**

@@ -23,7 +23,9 @@ final class AwaitedIds {
     /** It is cancelled or about to be, or will be along with such a task. */
     CALLED_OFF,
     /** It is dead, or waits for a dead task. */
-    STALLED
+    STALLED,
+    /** Its row was left out: other work has the id, or that of a row before it. */
+    LEFT_OUT
   }
 
   private static final Hasher64 HASHER = Hashing.komihash5_0();

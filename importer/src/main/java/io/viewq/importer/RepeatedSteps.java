@@ -14,15 +14,13 @@ import java.util.function.BiPredicate;
  *
  * @param isInFile takes a zone, and an id for which some row waits
  */
-record RepeatedSteps(TaskReader reader, BiPredicate<String, String> isInFile, BadRows bad) {
-  /** Takes a row with an {@code after}, and its id. The check ends when the reader finishes. */
-  void check(String zone, String id, Batch.Row row) {
-    reader.read(
-        zone,
-        id,
-        own ->
-            own.filter(task -> task.getState() != TaskState.CANCELLED)
-                .ifPresent(task -> checkNext(zone, row, notAwaitedBy(task, row))));
+record RepeatedSteps(
+    TaskReader reader, BiPredicate<String, String> isInFile, boolean reopensCancelled, BadRows bad) {
+  /** Takes a row, and the task that has its id. The check ends when the reader finishes. */
+  void check(String zone, Batch.Row row, TaskInfo own) {
+    if (own.getState() != TaskState.CANCELLED) {
+      checkNext(zone, row, notAwaitedBy(own, row));
+    }
   }
 
   private static Iterator<String> notAwaitedBy(TaskInfo task, Batch.Row row) {
@@ -55,6 +53,11 @@ record RepeatedSteps(TaskReader reader, BiPredicate<String, String> isInFile, Ba
           : Optional.empty();
     }
     TaskState state = step.get().getState();
+    if (state == TaskState.CANCELLED && reopensCancelled && isInFile.test(zone, id)) {
+      return Optional.of(
+          "Its task is in already, and would not wait for '%s', which would be added anew. Cancel this row's task, so that both are, or remove this row if it may go first."
+              .formatted(id));
+    }
     return state == TaskState.COMPLETED
             || (state == TaskState.CANCELLED && row.task().getOnCancelled() == OnCancelled.CONTINUE)
         ? Optional.empty()

@@ -30,6 +30,9 @@ public final class Spool implements Closeable {
   /** With the row that reaches it and the made-up ids, this is well within a request. */
   private static final int BATCH_BYTES = 1 << 20;
 
+  /** With the row that reaches it, a group looks them all up in one step. */
+  private static final int BATCH_LINKS = 1_900;
+
   /** Of heap, for all unfinished batches. Beyond it they are written as they are. */
   private static final long GATHERED_BYTES = 64 << 20;
 
@@ -78,6 +81,7 @@ public final class Spool implements Closeable {
   private static final class Gathering {
     final List<byte[]> rows = new ArrayList<>();
     int bytes;
+    int links;
   }
 
   private final FileChannel file;
@@ -113,8 +117,9 @@ public final class Spool implements Closeable {
     Gathering batch = gathering.computeIfAbsent(lot, _ -> new Gathering());
     batch.rows.add(encodedRow);
     batch.bytes += encodedRow.length;
+    batch.links += task.getAfterCount();
     gatheredBytes += encodedRow.length;
-    if (batch.rows.size() == Limits.TASKS_PER_REQUEST || batch.bytes >= BATCH_BYTES) {
+    if (batch.rows.size() == Limits.TASKS_PER_REQUEST || batch.bytes >= BATCH_BYTES || batch.links >= BATCH_LINKS) {
       stagesByZone.remove(zone);
       write(
           stages == null

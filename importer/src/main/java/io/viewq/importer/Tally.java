@@ -21,7 +21,7 @@ public final class Tally {
   /**
    * A row that will not be done as things are.
    *
-   * @param state of the task that has its id
+   * @param state of the task that has its id, or "not added" if none has
    * @param after the task that it waits for in vain, if that is the cause
    */
   public record LeftOut(
@@ -33,6 +33,7 @@ public final class Tally {
    * @param existing the repeats, some of which are {@code completed}, {@code dead}, or held with
    *     {@code cancelRequested}
    * @param stalled the rows, among any of the others, that wait for a task which will not be done
+   * @param behindConflicting the rows that were not added, as they wait for a conflicting one
    * @param leftOut the first few of all those that will not be done
    */
   public record Totals(
@@ -45,6 +46,7 @@ public final class Tally {
       long conflicting,
       long cancelRequested,
       long stalled,
+      long behindConflicting,
       List<LeftOut> leftOut) {}
 
   /** A row whose task is held. Only a read tells whether its holder has been asked to stop. */
@@ -67,6 +69,7 @@ public final class Tally {
   private long cancelled;
   private long conflicting;
   private long cancelRequested;
+  private long behindConflicting;
 
   Tally(StallListener onStalled) {
     this.onStalled = onStalled;
@@ -107,6 +110,11 @@ public final class Tally {
     list(new LeftOut(line, zone, task.getId(), Terminal.word(task.getState()), false, after));
   }
 
+  synchronized void addBehindConflict(String zone, long line, String id, String after) {
+    behindConflicting++;
+    list(new LeftOut(line, zone, id, "not added", false, after));
+  }
+
   synchronized boolean hasBlockedRepeats() {
     return !blockedRepeatLines.isEmpty();
   }
@@ -121,7 +129,7 @@ public final class Tally {
   }
 
   synchronized long answered() {
-    return present() + cancelled + conflicting;
+    return present() + cancelled + conflicting + behindConflicting;
   }
 
   public synchronized Totals totals() {
@@ -135,6 +143,7 @@ public final class Tally {
         conflicting,
         cancelRequested,
         stalledLines.cardinality(),
+        behindConflicting,
         List.copyOf(leftOut));
   }
 

@@ -51,6 +51,9 @@ public final class TallyText {
                 totals.conflicting(),
                 "not added, because the id is that of a task with another queue, payload, lock, tag, `reply_to` or `after`, or a shorter delay. Compare them with 'viewq task' first: a task that has only been moved to another queue is yours already. If yours are other work, give those rows other ids, or cancel the unfinished tasks and give --reopen-cancelled."),
             new Remedy(
+                totals.behindConflicting(),
+                "not added, because `after` names such a row, or one that waits for it. Mend that row, and any `after` that names it, and run this again."),
+            new Remedy(
                 totals.cancelRequested(),
                 "not added, because a task with the id is being cancelled, and is still held. Once the holders have stopped, run this again with --reopen-cancelled."),
             new Remedy(totals.dead(), "given up as dead. Revive such tasks with 'viewq release'."),

@@ -1,5 +1,8 @@
 package io.viewq.importer;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.partitioningBy;
+
 import io.viewq.admin.CommandException;
 import io.viewq.admin.ExitCode;
 import io.viewq.client.Session;
@@ -10,6 +13,8 @@ import io.viewq.protocol.wire.Enqueue;
 import io.viewq.protocol.wire.Enqueued;
 import io.viewq.protocol.wire.Write;
 import java.time.Duration;
+import io.viewq.protocol.wire.EnqueuedTask;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -33,11 +38,16 @@ public final class Upload {
   private static final long POLL_MILLIS = 100;
 
   /** A batch as it is sent, and the rows that it was made from. */
-  private record Prepared(String zone, Write enqueue, List<Batch.Row> rows) {}
+  private record Prepared(Destination to, Write enqueue, List<Batch.Row> rows) {
+    String zone() {
+      return to.zone();
+    }
+  }
 
   private final List<ViewqClient> clients;
   private final MadeUpIds ids;
   private final LabelUse labelUse;
+  private final AfterCheck after;
   private final boolean reopensCancelled;
   private final Duration patience;
   private final LongConsumer onTasks;
@@ -61,6 +71,7 @@ public final class Upload {
     this.clients = clients;
     this.ids = ids;
     this.labelUse = labelUse;
+    this.after = after;
     this.tally = new Tally(after::noteStalled);
     this.reopensCancelled = reopensCancelled;
     this.patience = patience;
@@ -77,7 +88,7 @@ public final class Upload {
         BATCH_WEIGHT_BYTES + batch.count() * TASK_WEIGHT_BYTES + batch.encodedRows().length;
     reserve(weight);
     String zone = batch.destination().zone();
-    CompletableFuture<Prepared> prepared = CompletableFuture.supplyAsync(() -> prepare(batch));
+    CompletableFuture<Prepared> prepared = CompletableFuture.supplyAsync(() -> prepare(batch.destination(), batch.rows()));
     CompletableFuture<Session> turn =
         turns
             .computeIfAbsent(zone, this::open)
@@ -95,31 +106,66 @@ public final class Upload {
     return clients.get(turns.size() % clients.size()).zone(zone).openSession().start();
   }
 
-  private Prepared prepare(Batch batch) {
-    List<Batch.Row> rows = batch.rows();
-    Destination to = batch.destination();
+  private Prepared prepare(Destination to, List<Batch.Row> rows) {
     Enqueue.Builder enqueue =
         Enqueue.newBuilder().setQueue(to.queue()).setReopenCancelled(reopensCancelled);
     if (ids.hasLabel()) {
       enqueue.setLabel(labelUse.labelFor(to));
     }
     rows.forEach(row -> enqueue.addTasks(ids.named(to, row)));
-    return new Prepared(to.zone(), Write.newBuilder().setEnqueue(enqueue).build(), rows);
+    return new Prepared(to, Write.newBuilder().setEnqueue(enqueue).build(), rows);
   }
 
-  /** The result completes once the zone's next batch may be started. */
+  /**
+   * The result completes once the zone's next batch may be started. The rows that {@linkplain
+   * AfterCheck#mayBeOtherWork may be other work} go first, which changes no order as they add no task.
+   */
   private CompletableFuture<Session> start(Session session, Prepared batch, int weight) {
     long sentNanos = System.nanoTime();
-    CompletableFuture<Void> answered =
-        session
+    Map<Boolean, List<Batch.Row>> byDoubt =
+        batch.rows().stream().collect(partitioningBy(row -> after.mayBeOtherWork(batch.zone(), row)));
+    return write(session, partOf(batch, requireNonNull(byDoubt.get(true))))
+        .thenCompose(
+            _ -> {
+              Prepared rest = partOf(batch, withoutLeftOut(batch.to(), requireNonNull(byDoubt.get(false))));
+              CompletableFuture<Void> answered =
+                  write(session, rest)
+                      .thenRun(() -> window.answered(weight, Duration.ofNanos(System.nanoTime() - sentNanos)))
+                      .whenComplete((_, refusal) -> noteFailure(refusal));
+              return awaitsOthers(rest.enqueue().getEnqueue())
+                  ? answered.thenApply(_ -> session)
+                  : CompletableFuture.completedFuture(session);
+            });
+  }
+
+  private Prepared partOf(Prepared batch, List<Batch.Row> rows) {
+    return rows.size() == batch.rows().size() ? batch : prepare(batch.to(), rows);
+  }
+
+  private List<Batch.Row> withoutLeftOut(Destination to, List<Batch.Row> rows) {
+    List<Batch.Row> kept = new ArrayList<>(rows.size());
+    for (Batch.Row row : rows) {
+      after
+          .leftOutStepOf(to.zone(), row)
+          .ifPresentOrElse(
+              step -> {
+                String id = ids.named(to, row).getId();
+                after.noteLeftOut(to.zone(), id);
+                tally.addBehindConflict(to.zone(), row.line(), id, step);
+                lastAnswerNanos = System.nanoTime();
+              },
+              () -> kept.add(row));
+    }
+    return kept;
+  }
+
+  private CompletableFuture<Void> write(Session session, Prepared batch) {
+    return batch.rows().isEmpty()
+        ? CompletableFuture.completedFuture(null)
+        : session
             .write(batch.enqueue())
             .start()
-            .thenAccept(reply -> count(batch, reply.getEnqueued()))
-            .thenRun(() -> window.answered(weight, Duration.ofNanos(System.nanoTime() - sentNanos)))
-            .whenComplete((_, refusal) -> noteFailure(refusal));
-    return awaitsOthers(batch.enqueue().getEnqueue())
-        ? answered.thenApply(_ -> session)
-        : CompletableFuture.completedFuture(session);
+            .thenAccept(reply -> count(batch, reply.getEnqueued()));
   }
 
   /** Whether a row waits for a task outside the batch, which the zone may have forgotten. */
@@ -156,6 +202,9 @@ public final class Upload {
               .formatted(ids.label()));
     }
     tally.add(batch.zone(), batch.rows(), answer.getTasksList());
+    answer.getTasksList().stream()
+        .filter(EnqueuedTask::getConflict)
+        .forEach(task -> after.noteLeftOut(batch.zone(), task.getId()));
     lastAnswerNanos = System.nanoTime();
   }
 

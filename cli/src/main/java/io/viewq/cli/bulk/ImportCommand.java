@@ -182,7 +182,7 @@ public final class ImportCommand implements Callable<Integer> {
       if (ids.hasLabel()) {
         warnOfUnasked(labelUse.refuseIfTaken(file.contents()));
       }
-      file.after().checkRepeats(reader, bad);
+      file.after().checkRepeats(reader, reopensCancelled, bad);
       file.after().checkOutside(reader, reopensCancelled, bad);
     } catch (AccessException e) {
       throw new CommandException(ExitCode.DENIED, "nothing was imported. " + e.getMessage());
