@@ -254,7 +254,8 @@ class ImportOutcomeTest {
   void newStepsAreLeftOutIfOtherWorkHasTheIdOfARowBeforeThem() throws IOException {
     succeed(load("taken", "id,bin\npick-1,A\npick-2,B\n"));
     succeed(cluster.viewq("complete taken pick-1 " + claim("taken")));
-    String rows = "id,after,bin\n%s,,C\npick-2,,B\npack-9,%1$s,C\nship-9,pack-9,C\npack-2,pick-2,B\n";
+    String rows =
+        "id,after,bin\n%s,,C\npick-2,,B\npack-9,%1$s,C\nship-9,pack-9,C\npack-2,pick-2,B\n";
 
     assertRefused(
         load("taken", rows.formatted("pick-1")),
@@ -265,7 +266,8 @@ class ImportOutcomeTest {
     assertThat(cluster.viewq("task taken pack-9").exitCode()).isNotZero();
     assertThat(cluster.viewq("task taken ship-9").exitCode()).isNotZero();
     assertThat(succeed(cluster.viewq("task taken pack-2")).out()).contains("blocked");
-    assertThat(succeed(load("taken", rows.formatted("pick-9"))).out()).contains("3 tasks were added");
+    assertThat(succeed(load("taken", rows.formatted("pick-9"))).out())
+        .contains("3 tasks were added");
   }
 
   @Test

@@ -15,7 +15,10 @@ import java.util.function.BiPredicate;
  * @param isInFile takes a zone, and an id for which some row waits
  */
 record RepeatedSteps(
-    TaskReader reader, BiPredicate<String, String> isInFile, boolean reopensCancelled, BadRows bad) {
+    TaskReader reader,
+    BiPredicate<String, String> isInFile,
+    boolean reopensCancelled,
+    BadRows bad) {
   /** Takes a row, and the task that has its id. The check ends when the reader finishes. */
   void check(String zone, Batch.Row row, TaskInfo own) {
     if (own.getState() != TaskState.CANCELLED) {

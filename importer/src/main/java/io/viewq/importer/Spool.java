@@ -119,7 +119,9 @@ public final class Spool implements Closeable {
     batch.bytes += encodedRow.length;
     batch.links += task.getAfterCount();
     gatheredBytes += encodedRow.length;
-    if (batch.rows.size() == Limits.TASKS_PER_REQUEST || batch.bytes >= BATCH_BYTES || batch.links >= BATCH_LINKS) {
+    if (batch.rows.size() == Limits.TASKS_PER_REQUEST
+        || batch.bytes >= BATCH_BYTES
+        || batch.links >= BATCH_LINKS) {
       stagesByZone.remove(zone);
       write(
           stages == null

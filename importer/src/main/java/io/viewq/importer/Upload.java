@@ -11,9 +11,9 @@ import io.viewq.client.ViewqException;
 import io.viewq.cluster.config.Durations;
 import io.viewq.protocol.wire.Enqueue;
 import io.viewq.protocol.wire.Enqueued;
+import io.viewq.protocol.wire.EnqueuedTask;
 import io.viewq.protocol.wire.Write;
 import java.time.Duration;
-import io.viewq.protocol.wire.EnqueuedTask;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -88,7 +88,8 @@ public final class Upload {
         BATCH_WEIGHT_BYTES + batch.count() * TASK_WEIGHT_BYTES + batch.encodedRows().length;
     reserve(weight);
     String zone = batch.destination().zone();
-    CompletableFuture<Prepared> prepared = CompletableFuture.supplyAsync(() -> prepare(batch.destination(), batch.rows()));
+    CompletableFuture<Prepared> prepared =
+        CompletableFuture.supplyAsync(() -> prepare(batch.destination(), batch.rows()));
     CompletableFuture<Session> turn =
         turns
             .computeIfAbsent(zone, this::open)
@@ -118,19 +119,25 @@ public final class Upload {
 
   /**
    * The result completes once the zone's next batch may be started. The rows that {@linkplain
-   * AfterCheck#mayBeOtherWork may be other work} go first, which changes no order as they add no task.
+   * AfterCheck#mayBeOtherWork may be other work} go first, which changes no order as they add no
+   * task.
    */
   private CompletableFuture<Session> start(Session session, Prepared batch, int weight) {
     long sentNanos = System.nanoTime();
     Map<Boolean, List<Batch.Row>> byDoubt =
-        batch.rows().stream().collect(partitioningBy(row -> after.mayBeOtherWork(batch.zone(), row)));
+        batch.rows().stream()
+            .collect(partitioningBy(row -> after.mayBeOtherWork(batch.zone(), row)));
     return write(session, partOf(batch, requireNonNull(byDoubt.get(true))))
         .thenCompose(
             _ -> {
-              Prepared rest = partOf(batch, withoutLeftOut(batch.to(), requireNonNull(byDoubt.get(false))));
+              Prepared rest =
+                  partOf(batch, withoutLeftOut(batch.to(), requireNonNull(byDoubt.get(false))));
               CompletableFuture<Void> answered =
                   write(session, rest)
-                      .thenRun(() -> window.answered(weight, Duration.ofNanos(System.nanoTime() - sentNanos)))
+                      .thenRun(
+                          () ->
+                              window.answered(
+                                  weight, Duration.ofNanos(System.nanoTime() - sentNanos)))
                       .whenComplete((_, refusal) -> noteFailure(refusal));
               return awaitsOthers(rest.enqueue().getEnqueue())
                   ? answered.thenApply(_ -> session)

@@ -22,6 +22,9 @@ final class DeferredCalls {
   /** The pause begins at a millisecond, and doubles up to about a quarter of a second. */
   private static final int MOST_DOUBLINGS = 8;
 
+  /** Each copy goes through the log whole, so the largest calls pause for two seconds. */
+  private static final int BYTES_PER_MILLI = 2 << 10;
+
   private record Parked(Call call, long untilMillis) {}
 
   private final Predicate<Call> awaitsJob;
@@ -44,6 +47,7 @@ final class DeferredCalls {
   void add(Call call, boolean hasGotFurther, long nowMillis) {
     if (!hasGotFurther && awaitsJob.test(call)) {
       long pauseMillis = 1L << Math.min(call.countWaitForJob(), MOST_DOUBLINGS);
+      pauseMillis = Math.max(pauseMillis, call.request().size() / BYTES_PER_MILLI);
       parked.add(new Parked(call, nowMillis + pauseMillis));
     } else {
       resting.add(call);

@@ -170,6 +170,7 @@ public final class Forecasts {
   /** Whether a job is running for whose sake that write may be deferred. */
   public boolean mayAwaitJob(ValidRequest write) {
     return state.sessions().isRunning(write.session(), write.after())
-        || state.board().hasOutcomesToCome(write.zone());
+        || state.board().hasOutcomesToCome(write.zone())
+        || (write.links() > 0 && state.board().isSurveying(write.zone()));
   }
 }

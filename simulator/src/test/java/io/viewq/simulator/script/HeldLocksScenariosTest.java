@@ -23,7 +23,7 @@ final class HeldLocksScenariosTest extends DeviceStory {
   }
 
   @Test
-  void aCompletionsNextClaimPassesThemInManySmallEntries() {
+  void aCompletionDoesNotWaitForThemAndAClaimPassesThemInManySmallEntries() {
     for (int i = 0; i < LOCKS; i++) {
       // Taking the lock parks one lane, and leaves the last to the claim that meets it.
       for (String queue : List.of(Queues.PUT, "count", Queues.PICK)) {
@@ -37,7 +37,8 @@ final class HeldLocksScenariosTest extends DeviceStory {
     complete.setComplete(complete.getComplete().toBuilder().setNext(Verbs.claim().getClaim()));
     long before = story.syncedIndex(A);
 
-    assertThat(succeed(robot, A, complete).getCompleted().getNext().getTasksList())
+    assertThat(succeed(robot, A, complete).getCompleted().getNext().getTasksList()).isEmpty();
+    assertThat(succeed(robot, A, Verbs.claim()).getClaims().getTasksList())
         .extracting(ClaimedTask::getId)
         .containsExactly("free");
     assertThat(story.syncedIndex(A) - before).isGreaterThanOrEqualTo(LOCKS / LANES_PER_ENTRY);

@@ -55,10 +55,24 @@ final class AwaitedIds {
     this.nowMillis = nowMillis;
   }
 
-  /** Returns a verdict for each task, or none if no task has an {@code after}. */
-  static List<Verdict> of(LoggedEnqueue enqueue, Tables tables, String zone, long nowMillis)
+  /**
+   * Returns a verdict for each task, or none if no task has an {@code after}.
+   *
+   * @param surveyed the ids that need no look-up
+   */
+  static List<Verdict> of(
+      LoggedEnqueue enqueue,
+      Map<String, StepSurveys.Finished> surveyed,
+      Tables tables,
+      String zone,
+      long nowMillis)
       throws Refusal {
-    return enqueue.hasSteps() ? new AwaitedIds(tables, zone, nowMillis).judge(enqueue) : List.of();
+    if (!enqueue.hasSteps()) {
+      return List.of();
+    }
+    AwaitedIds ids = new AwaitedIds(tables, zone, nowMillis);
+    surveyed.forEach((id, task) -> ids.steps.put(id, new Step(task.state(), task.dueMillis())));
+    return ids.judge(enqueue);
   }
 
   /** Judges the ids that an update adds to a task. */

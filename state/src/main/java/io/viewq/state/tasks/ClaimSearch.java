@@ -82,6 +82,9 @@ final class ClaimSearch {
 
   private boolean hasPaused;
 
+  /** It is made at the first shared offer. */
+  private @Nullable KeptLocks kept;
+
   /**
    * Takes the ranks behind which it need not look in some queues, and the locks that the claim's
    * own completion has freed.
@@ -157,8 +160,9 @@ final class ClaimSearch {
           return false;
         } else if (walk.offer == null) {
           break;
+        } else if (!consider(walk, claim.max())) {
+          return false;
         }
-        consider(walk, claim.max());
       }
     }
     return true;
@@ -183,7 +187,10 @@ final class ClaimSearch {
       if (walks.isEmpty() || hasPaused) {
         break;
       }
-      consider(Collections.min(walks, Comparator.comparingLong(Walk::priority)), claim.max());
+      if (!consider(
+          Collections.min(walks, Comparator.comparingLong(Walk::priority)), claim.max())) {
+        return false;
+      }
     }
     return true;
   }
@@ -220,7 +227,11 @@ final class ClaimSearch {
         return true;
       } else if (notice == null && !lock.isFull()) {
         hasPaused = mustEnd || !found.isEmpty();
-        if (hasPaused || !tryShared(walk, offer, task)) {
+        if (!hasPaused && isLevel4()) {
+          // Judging it is dear, so that waits until no other queue has an earlier offer.
+          walk.reach(offer, null, /* isShared= */ true);
+          return true;
+        } else if (hasPaused || !tryShared(walk, offer, task)) {
           return hasPaused || walk.offer != null;
         }
         continue;
@@ -240,7 +251,11 @@ final class ClaimSearch {
    * the budget has run out.
    */
   private boolean tryShared(Walk walk, IndexEntry offer, Task task) {
-    KeptLocks kept = new KeptLocks(tables, nowMillis);
+    kept = kept != null ? kept : new KeptLocks(tables, nowMillis);
+    walk.offer = null;
+    if (!kept.canJudge(task)) {
+      return false; // It has parked those that it has judged, so the next try gets further.
+    }
     Locks.Lock obstacle = kept.obstacleOf(task, freedLocks);
     TaskQueue queue = tables.queues().get(walk.queueKey);
     if (obstacle == null) {
@@ -266,9 +281,23 @@ final class ClaimSearch {
     return !ends.isEmpty() && ends.getOrDefault(queue.key, offer.rank()).isBefore(offer.rank());
   }
 
-  /** Chooses the walk's offer unless its lock is needed elsewhere, and moves past it. */
-  private void consider(Walk walk, int max) {
+  private boolean isLevel4() {
+    return tables.budget().version().isAtLeast(LogVersion.V9);
+  }
+
+  /**
+   * Chooses the walk's offer unless its lock is needed elsewhere, and moves past it. Returns false
+   * if the budget has run out.
+   */
+  private boolean consider(Walk walk, int max) {
     IndexEntry offer = Invariant.present(walk.offer);
+    if (walk.isShared && found.isEmpty() && isLevel4()) {
+      if (tryShared(walk, offer, tables.live().get(offer))) {
+        return true;
+      } else if (walk.offer == null) {
+        return false;
+      }
+    }
     Locks.Lock lock = walk.lock;
     tables.budget().spendOnTask();
     if (walk.isShared) {
@@ -279,7 +308,7 @@ final class ClaimSearch {
     } else if (lock == null || (!mustYield(lock, walk) && !locksFound.contains(lock.name))) {
       found.add(offer);
       if (found.size() == max) {
-        return;
+        return true;
       } else if (lock != null) {
         if (locksFound.isEmpty()) {
           locksFound = new HashSet<>();
@@ -291,6 +320,7 @@ final class ClaimSearch {
     }
     walk.from = offer.rank().next();
     walk.offer = null;
+    return true;
   }
 
   /** No other claim comes between a completion and its {@code next}, so one could starve them. */

@@ -217,7 +217,7 @@ final class Command {
       Task held = heldWith(complete);
       // Once the task is completed, it is too late to defer.
       next = rehearse(claimOf(asked), List.of(held.key), locksOf(held));
-      if (next == null) {
+      if (next == null && waitsForNext()) {
         return false;
       }
     }
@@ -225,14 +225,13 @@ final class Command {
 
     lifecycle.complete(task, complete.result(), nowMillis);
     lifecycle.dependants().settleAfterCommand(nowMillis); // So `next` can take the following step.
-    if (next == null) {
+    if (asked == null) {
       result.completed();
     } else {
       result.beginCompletedWithNext();
-      if (task.hasSeveralLocks()) {
-        tables.locks().reopenLanesOf(zone, next.freeing(), next.cleared().claim().queues());
+      if (next != null && (!task.hasSeveralLocks() || reopenLanesFor(next))) {
+        claimNext(next, result);
       }
-      claimNext(next, result);
       result.endGrants();
     }
     return true;
@@ -251,7 +250,7 @@ final class Command {
               claimOf(many.next()),
               many.tasks().stream().map(it -> tables.live().keyOf(zone, it.getTask())).toList(),
               locks);
-      if (next == null) {
+      if (next == null && waitsForNext()) {
         return false;
       }
     }
@@ -260,21 +259,43 @@ final class Command {
     }
     lifecycle.dependants().settleAfterCommand(nowMillis);
     Completed.Builder completed = Completed.newBuilder().setCount(many.tasks().size());
-    if (next != null) {
-      tables.locks().reopenLanesOf(zone, locks, next.cleared().claim().queues());
+    if (many.next() != null) {
       Claims.Builder claims = Claims.newBuilder();
-      claimNext(
-          next,
-          (task, payload, token, leaseMillis) ->
-              claims.addTasks(Grants.describe(task, payload, token, leaseMillis)));
+      if (next != null && reopenLanesFor(next)) {
+        claimNext(
+            next,
+            (task, payload, token, leaseMillis) ->
+                claims.addTasks(Grants.describe(task, payload, token, leaseMillis)));
+      }
       completed.setNext(claims);
     }
     result.other(Reply.newBuilder().setCompleted(completed).build());
     return true;
   }
 
+  /**
+   * Whether a completion is deferred if its {@code next} must be. From level 4 that comes back
+   * empty instead, since the completion may free the very lock that holds it up.
+   */
+  private boolean waitsForNext() {
+    return !tables.budget().version().isAtLeast(LogVersion.V9);
+  }
+
+  private boolean reopenLanesFor(Rehearsed next) {
+    return tables.locks().reopenLanesOf(zone, next.freeing(), next.cleared().claim().queues());
+  }
+
   /** Returns a completion's {@code next} as it can surely be made after that, or else null. */
   private @Nullable Rehearsed rehearse(QueueClaim next, List<Key> completing, Set<Name> freeing) {
+    Rehearsed rehearsed = tryToRehearse(next, completing, freeing);
+    if (rehearsed != null || !waitsForNext()) {
+      lifecycle.dependants().leaveNotedToJobs();
+    }
+    return rehearsed;
+  }
+
+  private @Nullable Rehearsed tryToRehearse(
+      QueueClaim next, List<Key> completing, Set<Name> freeing) {
     long lateReopenings = tables.locks().lateReopenings;
     Cleared cleared = clearWayFor(next, completing);
     if (cleared == null) {
@@ -290,7 +311,6 @@ final class Command {
         return null;
       }
     }
-    lifecycle.dependants().leaveNotedToJobs();
     return new Rehearsed(next, cleared, freeing, search.hasPaused(), lateReopenings);
   }
 

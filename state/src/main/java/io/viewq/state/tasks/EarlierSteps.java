@@ -39,8 +39,12 @@ record EarlierSteps(Tables tables) {
   /** A step that is soon to be forgotten, or has such steps before it. */
   private record Due(Key key, long deadlineMillis) {}
 
-  /** When the first of the steps that a walk has met is due, and how much work it was. */
-  private record Walk(long nextMillis, int lookUps) {}
+  /**
+   * When the first of the steps that a walk has met is due, and how much work it was.
+   *
+   * @param shared if it was cut short, the nearest step that an earlier walk has passed too
+   */
+  private record Walk(long nextMillis, int lookUps, @Nullable Key shared) {}
 
   /** Returns when the first of a finished task and the steps before it may be forgotten. */
   static long dueMillisOf(FinishedTask finished) {
@@ -142,9 +146,27 @@ record EarlierSteps(Tables tables) {
     // A step that many tasks share is renewed by the first of them only.
     long soonMillis = deadlineMillis - tables.ledger().keepFinishedMillis / 2;
     Walk walk = walk(unfinished, soonMillis, nowMillis);
+    if (walk.shared() != null && tables.budget().version().isAtLeast(LogVersion.V9)) {
+      // The task's alarm stays due, so it walks again, and may find a further such step.
+      return walk.lookUps() + renewFrom(walk.shared(), nowMillis);
+    }
     Task task = Linked.row(tables.find(key), key);
     setAlarm(task, walk.nextMillis());
     tables.live().changed(task);
+    return walk.lookUps();
+  }
+
+  /**
+   * Renews the {@link #MOST_STEPS} before a finished one, and notes that on it. They include all
+   * that any later task needs beyond it, so other walks stop there for a quarter of the
+   * keep-finished time at least. Returns how many steps it has looked up.
+   */
+  private int renewFrom(Key step, long nowMillis) {
+    FinishedTasks finished = tables.finished();
+    long soonMillis = finished.deadlineFrom(nowMillis) - tables.ledger().keepFinishedMillis / 4;
+    Task from = Linked.row(finished.lookUp(step, 0, nowMillis), step).task();
+    Walk walk = walk(from, soonMillis, nowMillis);
+    finished.renew(step, OptionalLong.of(walk.nextMillis()), nowMillis);
     return walk.lookUps();
   }
 
@@ -175,6 +197,7 @@ record EarlierSteps(Tables tables) {
       }
     }
     behindCancelled.forEach(id -> markIfUnfinished(Keys.task(zone, id)));
+    Key shared = null;
     for (Due step : due) {
       tables.room().make();
       if (hasSeenAll) {
@@ -184,9 +207,10 @@ record EarlierSteps(Tables tables) {
         finished.renew(step.key(), OptionalLong.empty(), nowMillis);
       } else {
         nextMillis = Math.min(nextMillis, step.deadlineMillis());
+        shared = shared == null ? step.key() : shared;
       }
     }
-    return new Walk(nextMillis, steps.size() + behindCancelled.size() + due.size());
+    return new Walk(nextMillis, steps.size() + behindCancelled.size() + due.size(), shared);
   }
 
   private static void noteIfCancelled(Task task, Set<String> seen, Set<String> behindCancelled) {

@@ -8,9 +8,14 @@ import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.TaskState;
 import io.viewq.rows.Key;
 import io.viewq.rows.Name;
+import io.viewq.state.tasks.StepSurveys.Finished;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** Applies one {@code enqueue} after another. */
 final class Enqueuing {
@@ -41,7 +46,11 @@ final class Enqueuing {
     } else if (mayReopenBlocked(enqueue)) {
       return false;
     } else {
-      addTasks(enqueue);
+      Map<String, Finished> surveyed = enqueue.hasSteps() ? surveyIfWide(enqueue) : Map.of();
+      if (surveyed == null) {
+        return false;
+      }
+      addTasks(enqueue, surveyed);
     }
     return true;
   }
@@ -73,8 +82,23 @@ final class Enqueuing {
     return false;
   }
 
-  private void addTasks(LoggedEnqueue enqueue) throws Refusal {
-    List<AwaitedIds.Verdict> plan = AwaitedIds.of(enqueue, tables, zone.text(), nowMillis);
+  /** Returns null if the enqueue must wait for its {@linkplain StepSurveys survey}. */
+  private @Nullable Map<String, Finished> surveyIfWide(LoggedEnqueue enqueue) {
+    if (!version().isAtLeast(LogVersion.V9)) {
+      return Map.of();
+    }
+    Set<String> awaited = new LinkedHashSet<>();
+    for (LoggedTask given = enqueue.tasks(); given.next(); ) {
+      awaited.addAll(given.after());
+    }
+    return awaited.size() <= tables.budget().workPerSearch()
+        ? Map.of()
+        : tables.surveys().take(tables, zone, List.copyOf(awaited), nowMillis);
+  }
+
+  private void addTasks(LoggedEnqueue enqueue, Map<String, Finished> surveyed) throws Refusal {
+    List<AwaitedIds.Verdict> plan =
+        AwaitedIds.of(enqueue, surveyed, tables, zone.text(), nowMillis);
     Set<String> reserved = reservedIds(enqueue);
     Label label = enqueue.label();
     Set<Integer> ownIds = label == null ? Set.of() : Set.copyOf(label.getOwnIdsList());
@@ -89,13 +113,16 @@ final class Enqueuing {
               : Keys.task(zone, TaskIds.madeUp(tables, zone.text(), reserved, nowMillis));
       tables.budget().spendOnTask();
       IdUse use = given.hasId() ? IdUse.ofGiven(key, enqueue, tables, nowMillis) : null;
-      boolean isCreated = use == null || !answerIfTaken(enqueue, key, use, given);
+      boolean isCreated = use == null || !answerIfTaken(enqueue, key, use, given, surveyed);
       // A reopened task was counted when its id was new.
       if (label != null && use != null && use.state() == null && !ownIds.contains(given.index())) {
         labelled++;
       }
       if (isCreated) {
         result.created(key);
+        if (use != null && use.state() != null) {
+          tables.surveys().noteReopened(zone);
+        }
         queue =
             queue != null
                 ? queue
@@ -134,7 +161,8 @@ final class Enqueuing {
   }
 
   /** Returns whether the id is taken, and has then written the answer for its task. */
-  private boolean answerIfTaken(LoggedEnqueue enqueue, Key key, IdUse use, LoggedTask given) {
+  private boolean answerIfTaken(
+      LoggedEnqueue enqueue, Key key, IdUse use, LoggedTask given, Map<String, Finished> surveyed) {
     if (!version().isAtLeast(LogVersion.V8)) {
       return answerAtLevel2(enqueue, key, use, given);
     } else if (use.live() != null && use.state() == TaskState.CANCELLED) {
@@ -144,8 +172,10 @@ final class Enqueuing {
     if (use.isFreeFor(enqueue)) {
       return false;
     }
+    Predicate<String> isCompleted =
+        id -> surveyed.get(id) instanceof Finished step && !step.isCancelled();
     boolean differs =
-        new RepeatCheck(tables, nowMillis).differs(use.task(), enqueue.queue(), given);
+        new RepeatCheck(tables, nowMillis).differs(use.task(), enqueue.queue(), given, isCompleted);
     return answerAsTaken(key, use, differs);
   }
 

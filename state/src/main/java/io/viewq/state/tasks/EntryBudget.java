@@ -95,6 +95,11 @@ final class EntryBudget {
         && workOfEntry < (long) ZONES_PER_ENTRY * limits.workPerZone();
   }
 
+  /** Returns how much one search or look-up may do before it stops. Others need the rest. */
+  int workPerSearch() {
+    return Math.max(1, limits.workPerZone() / 2);
+  }
+
   /** Returns what the entry has spent so far. */
   long workDone() {
     return workOfEntry;

@@ -1,6 +1,5 @@
 package io.viewq.state.tasks;
 
-import io.viewq.protocol.wire.TaskState;
 import io.viewq.rows.Key;
 import io.viewq.rows.Name;
 import io.viewq.state.tasks.Locks.Lock;
@@ -19,22 +18,35 @@ import org.jspecify.annotations.Nullable;
  * claim that this wakes renews it.
  *
  * <p>A task yields only to a more urgent one, so no two wait for each other. What has yielded is
- * parked, and is reopened when the lock gets another free place, when a task stops wanting it, and
- * otherwise after a second, since many things can end the need.
+ * parked. It is reopened when the lock gets another free place, or a more urgent task stops wanting
+ * it. Many other things can end the need, so an alarm checks that each second, and also bounds how
+ * long the place {@linkplain Keeping stands idle}. Below level 4 that alarm reopens all.
+ *
+ * <p>One object serves one search, or one run of the timers.
  */
-record KeptLocks(Tables tables, long nowMillis) {
+final class KeptLocks {
   static final long ATTENDED_MILLIS = 10_000;
   static final long RECHECK_MILLIS = 1_000;
 
-  /** Claims must be able to park again all that is reopened each second. */
+  /** Timers must be able to check them all each second. */
   static final int MOST_PER_ZONE = 256;
 
-  /** Of the tasks that want a lock, a claim looks at the first few in each of so many queues. */
-  static final int MOST_QUEUES = 64;
-
-  static final int FIRST_IN_LINE = 8;
-
   private static final long RENEWAL_MILLIS = ATTENDED_MILLIS / 2;
+
+  private final Tables tables;
+  private final long nowMillis;
+  private final boolean isLevel4;
+  private final LockNeeds needs;
+
+  /** What it has spent on {@link #needs}. */
+  private long work;
+
+  KeptLocks(Tables tables, long nowMillis) {
+    this.tables = tables;
+    this.nowMillis = nowMillis;
+    this.isLevel4 = tables.budget().version().isAtLeast(LogVersion.V9);
+    this.needs = new LockNeeds(tables, nowMillis);
+  }
 
   /** Must hear of each task with several locks that begins or ceases to wait in the queue. */
   static void count(Tables tables, TaskQueue queue, int change) {
@@ -61,13 +73,15 @@ record KeptLocks(Tables tables, long nowMillis) {
   /** Answers a bounded number of the alarms that are due. */
   void answerSome() {
     LockAlarms alarms = tables.locks().alarms;
-    for (int left = Timers.ALARMS_PER_RUN; left > 0 && alarms.nextMillis() <= nowMillis; left--) {
+    for (int left = Timers.ALARMS_PER_RUN;
+        left > 0 && hasWorkLeft() && alarms.nextMillis() <= nowMillis;
+        left--) {
       tables.room().make();
       Key row = alarms.firstRow();
       if (Keys.isOfQueue(row)) {
         answer(tables.queues().get(row));
       } else {
-        tables.locks().at(row).stopKeeping();
+        recheck(tables.locks().at(row));
       }
     }
   }
@@ -86,10 +100,17 @@ record KeptLocks(Tables tables, long nowMillis) {
       }
     }
     long priority = task.priority;
+    // It would otherwise wait for each of its kept locks to lapse in turn.
+    boolean mayPass = isLevel4 && all.stream().anyMatch(lock -> lock.keeping().hasLapsed());
+    Lock known = isLevel4 && !mayPass ? knownToBeKept(all, priority) : null;
+    if (known != null && !hasWorkLeft()) {
+      return known;
+    }
     for (Lock lock : all) {
       if (lock.hasOnePlaceLeft()
           && ((freed.contains(lock.name) && lock.isNeededMoreUrgently(priority))
-              || isKeptFrom(lock, priority))) {
+              || (known != null && known.name.equals(lock.name))
+              || (!mayPass && isKeptFrom(lock, priority)))) {
         return lock;
       }
     }
@@ -99,70 +120,67 @@ record KeptLocks(Tables tables, long nowMillis) {
   /** Takes an offered task and what {@link #obstacleOf} has returned for it. */
   void park(TaskQueue queue, Task task, Lock obstacle) {
     if (!obstacle.isFull()) {
-      obstacle.keepUntil(nowMillis + RECHECK_MILLIS);
+      obstacle.keep(
+          isLevel4 ? keepingOf(obstacle).from(task.priority) : null, nowMillis + RECHECK_MILLIS);
     }
     tables.locks().branches.park(queue, task, obstacle);
   }
 
+  /** Whether {@link #obstacleOf} may be asked about the task within the bound on a search. */
+  boolean canJudge(Task task) {
+    if (hasWorkLeft()) {
+      return true;
+    }
+    List<Lock> all = tables.locks().allOf(task);
+    return all.stream().anyMatch(Lock::isFull)
+        || all.stream().noneMatch(Lock::hasOnePlaceLeft)
+        || knownToBeKept(all, task.priority) != null;
+  }
+
+  private boolean hasWorkLeft() {
+    return !isLevel4 || work < tables.budget().workPerSearch();
+  }
+
+  /** Returns a lock that its alarm holds to be kept from that priority, which takes no look. */
+  private static @Nullable Lock knownToBeKept(List<Lock> all, long priority) {
+    for (Lock lock : all) {
+      if (lock.isKept() && lock.keeping().priority() <= priority) {
+        return lock;
+      }
+    }
+    return null;
+  }
+
+  private Keeping keepingOf(Lock lock) {
+    return lock.isKeptFromKnownTasks() ? lock.keeping() : lock.keeping().begun(nowMillis);
+  }
+
+  private void recheck(Lock lock) {
+    Keeping keeping = lock.keeping();
+    if (isLevel4
+        && lock.isKeptFromKnownTasks()
+        && !lock.isFull()
+        && isKeptFrom(lock, keeping.priority())) {
+      keeping = keeping.neededAt(nowMillis);
+      lock.keepAgain(keeping, Math.min(nowMillis + RECHECK_MILLIS, keeping.endMillis()));
+      if (!keeping.hasLapsed() && nowMillis < keeping.endMillis()) {
+        return;
+      }
+    }
+    lock.stopKeeping();
+  }
+
   private boolean isKeptFrom(Lock lock, long priority) {
-    IndexEntry first = firstWanting(lock, Rank.LOWEST);
-    for (int seen = 0; first != null && seen < MOST_QUEUES; seen++) {
-      long queue = first.rank().queue();
-      tables.budget().spendOnTask();
-      if (first.rank().value() < priority
-          && isAttended(tables.queues().numbered(lock.zone, queue))) {
-        for (IndexEntry urgent : firstInLine(lock, queue)) {
-          if (urgent.rank().value() < priority && willGetItsLocks(urgent)) {
-            return lock.isKept()
-                || tables.indexes().countBelow(Keys.keptIn(lock.zone), Rank.startOfQueue(1))
-                    < MOST_PER_ZONE;
-          }
-        }
-      }
-      first = firstWanting(lock, Rank.startOfQueue(queue + 1));
+    if (isLevel4 && lock.keeping().isOpenAt(nowMillis)) {
+      return false;
     }
-    return false;
-  }
-
-  private boolean isAttended(TaskQueue queue) {
-    return !queue.settings.getPaused()
-        && queue.attendedAtMillis != TaskQueue.NEVER_ATTENDED
-        && nowMillis < queue.attendedAtMillis + ATTENDED_MILLIS;
-  }
-
-  /** Not if it waits far back for some lock, or for one that only a person can free. */
-  private boolean willGetItsLocks(IndexEntry wanting) {
-    tables.room().make();
-    Task task = Linked.row(tables.find(wanting.target()), wanting.target());
-    for (Lock lock : tables.locks().allOf(task)) {
-      tables.budget().spendOnTask();
-      if (lock.isFull()
-          && (lock.capacity() == 0
-              || firstInLine(lock, wanting.rank().queue()).stream().noneMatch(wanting::isAt)
-              || hasOnlyOverdueHolders(lock))) {
-        return false;
-      }
-    }
-    return !tables.states().isCancelledByRecall(task);
-  }
-
-  private boolean hasOnlyOverdueHolders(Lock lock) {
-    return lock.heldCount() <= FIRST_IN_LINE
-        && lock.heldTasks(FIRST_IN_LINE).stream()
-            .map(key -> Linked.row(tables.live().peek(key), key))
-            .allMatch(task -> tables.states().of(task) == TaskState.OVERDUE);
-  }
-
-  private List<IndexEntry> firstInLine(Lock lock, long queue) {
-    long millis = tables.ledger().delaysEndedMillis;
-    return lock.listWanting(Rank.startOfQueue(queue), millis, FIRST_IN_LINE).stream()
-        .filter(entry -> entry.rank().queue() == queue)
-        .toList();
-  }
-
-  private @Nullable IndexEntry firstWanting(Lock lock, Rank from) {
-    List<IndexEntry> first = lock.listWanting(from, tables.ledger().delaysEndedMillis, 1);
-    return first.isEmpty() ? null : first.getFirst();
+    long workBefore = tables.budget().workDone();
+    boolean isNeeded = needs.isNeededBefore(lock, priority);
+    work += tables.budget().workDone() - workBefore;
+    return isNeeded
+        && (lock.isKept()
+            || tables.indexes().countBelow(Keys.keptIn(lock.zone), Rank.startOfQueue(1))
+                < MOST_PER_ZONE);
   }
 
   private void answer(TaskQueue queue) {

@@ -19,6 +19,7 @@ final class Keys {
   static final Key RANKING_CENSUS = Key.tagged(0x47).build();
   static final Key BRANCH_CENSUS = Key.tagged(0x51).build();
   static final Key JOB_CENSUS = Key.tagged(0x60).build();
+  static final Key SURVEY_CENSUS = Key.tagged(0x5C).build();
 
   static final Key ARCHIVE_HEAD = Key.tagged(0x0C).build();
   static final Key FINISHING_SPACE = Key.tagged(0x1F).build();
@@ -81,6 +82,15 @@ final class Keys {
   /** The same, for those with overdue tasks, or those with dead ones. */
   static Key queuesWith(TaskState state) {
     return Key.tagged(0x05).number(state.getNumber()).build();
+  }
+
+  /** One of the {@link StepSurveys}. */
+  static Key survey(int slot) {
+    return Key.tagged(0x5D).number(slot).build();
+  }
+
+  static Key surveyPart(int slot, int part) {
+    return Key.tagged(0x5E).number(slot).number(part).build();
   }
 
   /** The index of {@link OverdueEvents}. */

@@ -43,6 +43,9 @@ final class LockRow extends Slot {
   /** Its place among the {@link LockAlarms} while it is {@linkplain KeptLocks kept}. */
   @Nullable Rank keptAlarm;
 
+  /** It outlasts the alarm, for as long as a task with several locks wants this one. */
+  @Nullable Keeping keeping;
+
   /**
    * Knowing that no lane is parked spares the store a look-up when the lock is freed. Replicas may
    * differ in whether they know it, as the rows of release 0.1.0 do not say.
@@ -73,6 +76,7 @@ final class LockRow extends Slot {
         && held == 0
         && capacity == DEFAULT_CAPACITY
         && keptAlarm == null
+        && keeping == null
         && !mayHaveParked;
   }
 
@@ -113,6 +117,9 @@ final class LockRow extends Slot {
         row.task.copySecondText(out);
       }
       out.flag(row.mayHaveParked);
+      if (row.keeping != null) {
+        row.keeping.write(out);
+      }
     }
 
     @Override
@@ -133,6 +140,7 @@ final class LockRow extends Slot {
         row.task = taskOf(key, in);
       }
       row.mayHaveParked = !in.hasMore() || in.flag(); // Release 0.1.0 wrote no flag.
+      row.keeping = in.hasMore() ? Keeping.read(in) : null;
       return row;
     }
 
@@ -142,6 +150,7 @@ final class LockRow extends Slot {
           + (row.worker == null ? 0 : row.worker.length())
           + (row.task == null ? 0 : row.task.length())
           + (row.keptAlarm == null ? 0 : 48)
+          + (row.keeping == null ? 0 : 56)
           + (row.loneWanting == null ? 0 : 128 + row.loneWanting.target().length());
     }
 

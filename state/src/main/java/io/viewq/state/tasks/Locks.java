@@ -1,6 +1,7 @@
 package io.viewq.state.tasks;
 
 import io.viewq.group.Invariant;
+import io.viewq.protocol.Limits;
 import io.viewq.rows.Key;
 import io.viewq.rows.Name;
 import io.viewq.rows.RowCache;
@@ -217,10 +218,20 @@ final class Locks {
     }
   }
 
-  /** The same for the locks that one completion of many tasks has freed, which are not few. */
-  void reopenLanesOf(Name zone, Set<Name> freed, List<Key> queueKeys) {
+  /**
+   * The same for the locks that one completion of many tasks has freed, which are not few. Returns
+   * false if they are too many for an entry, and timers must do the rest.
+   */
+  boolean reopenLanesOf(Name zone, Set<Name> freed, List<Key> queueKeys) {
+    int left =
+        budget.version().isAtLeast(LogVersion.V9)
+            ? Math.max(budget.workPerSearch(), Limits.LOCKS_PER_TASK * queueKeys.size())
+            : Integer.MAX_VALUE;
     for (Name lock : freed) {
       for (int i = 0; i < queueKeys.size() && reopening.contains(zone, lock); i++) {
+        if (left-- == 0) {
+          return false;
+        }
         room.make();
         TaskQueue queue = queues.find(queueKeys.get(i));
         if (queue != null) {
@@ -228,6 +239,7 @@ final class Locks {
         }
       }
     }
+    return true;
   }
 
   private List<ReopeningLocks.LockName> firstReopening(Name zone) {
@@ -273,6 +285,17 @@ final class Locks {
     boolean isKept() {
       LockRow row = rows.get(key);
       return row != null && row.keptAlarm != null;
+    }
+
+    /** Whether it is kept, and its {@link #keeping} says from whom. */
+    boolean isKeptFromKnownTasks() {
+      LockRow row = rows.get(key);
+      return row != null && row.keptAlarm != null && row.keeping != null;
+    }
+
+    Keeping keeping() {
+      LockRow row = rows.get(key);
+      return row == null || row.keeping == null ? Keeping.NONE : row.keeping;
     }
 
     long wantingCount() {
@@ -364,7 +387,12 @@ final class Locks {
     }
 
     void removeWanting(TaskQueue queue, IndexEntry task) {
-      stopKeeping();
+      // A task that the lock is kept from cannot be one that it is kept for.
+      if (!isKeptFromKnownTasks()
+          || task.rank().value() < keeping().priority()
+          || wantingCount() == 1) {
+        stopKeeping();
+      }
       LockRow row = Linked.row(rows.get(key), key);
       row.wanting--;
       if (row.loneWanting == null) {
@@ -374,15 +402,36 @@ final class Locks {
       save(row);
     }
 
-    /** Lets lanes and branches be parked although it has a place left, up to that time at most. */
-    void keepUntil(long millis) {
+    /**
+     * Lets lanes and branches be parked although it has a place left, and has its alarm come by
+     * that time. Below level 4 there is no {@link Keeping}.
+     */
+    void keep(@Nullable Keeping keeping, long alarmMillis) {
       LockRow row = rowToChange();
-      if (row.keptAlarm == null || millis < row.keptAlarm.value()) {
-        removeKeptAlarm(row);
-        row.keptAlarm = alarms.set(key, millis);
-        indexes.add(Keys.keptIn(zone), row.keptAlarm, key);
-        save(row);
+      boolean hasUnknownParked = row.keptAlarm != null && row.keeping == null;
+      row.keeping = keeping != null && hasUnknownParked ? keeping.endingBy(alarmMillis) : keeping;
+      if (row.keptAlarm == null || alarmMillis < row.keptAlarm.value()) {
+        setKeptAlarm(row, alarmMillis);
       }
+      save(row);
+    }
+
+    /** Moves the alarm of a kept lock on. */
+    void keepAgain(Keeping keeping, long alarmMillis) {
+      LockRow row = Linked.row(rows.get(key), key);
+      row.keeping = keeping;
+      setKeptAlarm(row, alarmMillis);
+      save(row);
+    }
+
+    private void keepNoLongerThan(long millis) {
+      keep(isKeptFromKnownTasks() ? keeping().endingBy(millis) : null, millis);
+    }
+
+    private void setKeptAlarm(LockRow row, long millis) {
+      removeKeptAlarm(row);
+      row.keptAlarm = alarms.set(key, millis);
+      indexes.add(Keys.keptIn(zone), row.keptAlarm, key);
     }
 
     /** Leaves the reopening to timers and claims, so that no row leaves the cache. */
@@ -427,6 +476,9 @@ final class Locks {
         row.task = task.key;
       } else {
         indexes.add(laterHolders(), Rank.ofTicket(task.ticket), task.key);
+      }
+      if (row.keeping != null) {
+        row.keeping = row.keeping.takenBy(task.priority);
       }
       save(row);
       if (row.isFull()) {
@@ -509,6 +561,9 @@ final class Locks {
 
     /** Follows {@link #rowToChange} or a look-up, so the cache knows whether the row exists. */
     private void save(LockRow row) {
+      if (row.wanting == 0 && row.keptAlarm == null) {
+        row.keeping = null;
+      }
       if (row.isBlank()) {
         rows.delete(key);
         return;
@@ -563,7 +618,7 @@ final class Locks {
       hide(queue, shown);
       markParked(queue);
       if (shown.notice() != null && !isFull()) {
-        keepUntil(shown.notice().rank().readyMillis()); // A more urgent task is ready then.
+        keepNoLongerThan(shown.notice().rank().readyMillis()); // A more urgent task is ready then.
       }
     }
 

@@ -4,10 +4,13 @@ import com.dynatrace.hash4j.hashing.Hashing;
 import com.google.protobuf.ByteString;
 import io.viewq.protocol.wire.TaskState;
 import io.viewq.state.hashing.JsonMeaning;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -63,8 +66,12 @@ public record RepeatCheck(Tables tables, long nowMillis) {
     }
   }
 
-  /** Takes the task that has the id, finished or not. Any row may leave the cache. */
-  boolean differs(Task stored, String queue, LoggedTask given) {
+  /**
+   * Takes the task that has the id, finished or not. Any row may leave the cache.
+   *
+   * @param isCompleted spares it the look-up of some steps
+   */
+  boolean differs(Task stored, String queue, LoggedTask given, Predicate<String> isCompleted) {
     tables.budget().spendOnBytes(LOOK_UP_BYTES);
     return !(queue.equals(stored.queue.text()) || queue.equals(stored.firstQueue))
         || !given.hasLocks(stored.allLocks())
@@ -72,7 +79,8 @@ public record RepeatCheck(Tables tables, long nowMillis) {
         || (given.hasAfter() && given.survivesCancelled() != stored.survivesCancelled)
         || hasOtherContents(stored, given)
         || leavesOutAwaited(stored, given.after())
-        || waitsForMore(stored, given);
+        || waitsForMore(stored, given, isCompleted)
+        || goesAheadOfStep(stored, given.after(), isCompleted);
   }
 
   private boolean hasOtherContents(Task stored, LoggedTask given) {
@@ -102,24 +110,53 @@ public record RepeatCheck(Tables tables, long nowMillis) {
     return !named.containsAll(stored.prerequisites.ids());
   }
 
-  private boolean waitsForMore(Task stored, LoggedTask given) {
+  private boolean waitsForMore(Task stored, LoggedTask given, Predicate<String> isCompleted) {
     EnqueuedWaits waits = stored.waits != null ? stored.waits : EnqueuedWaits.NONE;
     if (stored.digest == NO_DIGEST || !waits.areAllKnown()) {
-      return stored.state != TaskState.CANCELLED && hasPassedOver(stored, given.after());
+      return stored.state != TaskState.CANCELLED
+          && hasPassedOver(stored, given.after(), isCompleted);
     }
     return given.delayMillis() > waits.delayMillis()
         || !new HashSet<>(waits.allIds()).containsAll(given.after());
   }
 
   /**
+   * Whether an id that the task has waited for now belongs to another, unfinished one: a step that
+   * was reopened, or forgotten and made anew. Level 3 compares only the ids.
+   */
+  private boolean goesAheadOfStep(Task stored, List<String> after, Predicate<String> isCompleted) {
+    if (after.isEmpty()
+        || !tables.budget().version().isAtLeast(LogVersion.V9)
+        || stored.state == TaskState.CANCELLED
+        || (!stored.isFinished() && tables.states().isCancelledByRecall(stored))) {
+      return false;
+    }
+    Map<String, Long> links = new HashMap<>();
+    if (stored.prerequisites != null) {
+      stored.prerequisites.tasks().forEach(link -> links.put(link.id(), link.dependants()));
+    }
+    for (String id : after) {
+      tables.room().make();
+      tables.budget().spendOnTask();
+      Task step = isCompleted.test(id) ? null : tables.peek(Keys.task(stored.zone, id));
+      if (step != null
+          && !Objects.equals(links.get(id), step.dependants)
+          && !tables.states().isCancelledByRecall(step)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /**
    * Level 2 dropped each id from a task's row once that step was completed. So all that can be told
    * is whether the task goes ahead of a step that is not.
    */
-  private boolean hasPassedOver(Task stored, List<String> after) {
+  private boolean hasPassedOver(Task stored, List<String> after, Predicate<String> isCompleted) {
     Set<String> awaited =
         stored.prerequisites == null ? Set.of() : Set.copyOf(stored.prerequisites.ids());
     for (String id : after) {
-      if (!awaited.contains(id)) {
+      if (!awaited.contains(id) && !isCompleted.test(id)) {
         tables.room().make();
         tables.budget().spendOnTask();
         TaskState state = IdUse.of(Keys.task(stored.zone, id), tables, nowMillis).state();

@@ -27,6 +27,7 @@ record Tables(
     HeldTasks held,
     Locks locks,
     Jobs jobs,
+    StepSurveys surveys,
     Tags tags,
     BulkOperations bulk,
     HeapRoom room) {
@@ -72,6 +73,7 @@ record Tables(
         held,
         new Locks(room, lockRows, indexes, live, queues, offers, ledger, budget),
         new Jobs(cache, indexes),
+        new StepSurveys(cache),
         new Tags(cache, indexes, ledger),
         new BulkOperations(cache.store(), indexes),
         room);

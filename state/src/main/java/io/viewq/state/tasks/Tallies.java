@@ -65,9 +65,11 @@ record Tallies(Tables tables) {
   /** A lease that has not ended is a fresh claim's, or is no earlier than its queue's alarm. */
   private StateIndex.LeaseEnds leaseEnds(String zone, long nowMillis) {
     long firstRunningMillis =
-        Stream.concat(
+        Stream.of(
                 Stream.ofNullable(tables.leases().firstAlarm()),
-                Stream.ofNullable(tables.leases().firstPostponed()))
+                Stream.ofNullable(tables.leases().firstPostponed()),
+                Stream.ofNullable(tables.leases().suspendedFrom(Rank.LOWEST)))
+            .flatMap(alarms -> alarms)
             .mapToLong(alarm -> alarm.rank().value())
             .reduce(tables.held().fresh.firstDueMillis(), Math::min);
     return new StateIndex.LeaseEnds(

@@ -377,9 +377,16 @@ public final class TaskBoard {
     return purge == null ? Long.MAX_VALUE : purge.dueMillis();
   }
 
-  /** Whether {@link #runTimers} has any {@link Job} to carry on. */
+  /**
+   * Whether {@link #runTimers} has any {@link Job}, or one of the {@link StepSurveys}, to carry on.
+   */
   public boolean hasJobs() {
-    return !tables.jobs().isEmpty();
+    return !tables.jobs().isEmpty() || tables.surveys().nextMillis() == 0;
+  }
+
+  /** Whether an enqueue in the zone may be waiting for one of the {@link StepSurveys}. */
+  public boolean isSurveying(String zone) {
+    return tables.surveys().isRunningIn(zone);
   }
 
   /** Counts the running updates that may change some of the same tasks as that selection. */

@@ -62,6 +62,7 @@ final class Timers {
   private long nextDropMillis() {
     long millis = Math.min(tables.finished().nextDropMillis(), tables.forgetting().nextMillis());
     millis = Math.min(millis, tables.locks().alarms.nextMillis());
+    millis = Math.min(millis, tables.surveys().nextMillis());
     return Math.min(millis, tables.earlierSteps().nextMillis());
   }
 
@@ -127,6 +128,7 @@ final class Timers {
     new KeptLocks(tables, nowMillis).answerSome();
     tables.locks().reopenSome();
     tables.earlierSteps().answerSome(nowMillis);
+    tables.surveys().advanceOne(tables, nowMillis);
     tables.finished().dropExpired(nowMillis);
     Purge purge = tables.ledger().purge;
     if (mayPurge && purge != null && purge.dueMillis() <= nowMillis) {

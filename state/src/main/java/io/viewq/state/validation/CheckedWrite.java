@@ -37,6 +37,9 @@ final class CheckedWrite {
   /** How many entries its tasks have in their {@code after} and {@code locks}. */
   int listedNames;
 
+  /** How many of those are in {@code after}. */
+  int links;
+
   String level3Field = "";
   List<UnusedIdsHint.Names> newTasks = List.of();
   List<String> claimQueues = List.of();

@@ -218,6 +218,7 @@ final class CommandCheck {
         draft.copyEntry(task, i);
       }
       checked.listedNames += awaited;
+      checked.links += awaited;
     }
     if (hasTag) {
       fingerprint.add(NewTask.TAG_FIELD_NUMBER);

@@ -26,6 +26,9 @@ public final class ValidRequest {
   /** Ordering and storing this many bytes takes about as long as a small operation. */
   private static final int BYTES_PER_WORK = 2 << 10;
 
+  /** So does making this many links to awaited tasks. */
+  private static final int LINKS_PER_WORK = 4;
+
   private final CheckedWrite write;
 
   /** A write's own, or that with a token's additions. */
@@ -223,7 +226,14 @@ public final class ValidRequest {
 
   /** Returns how many small operations take about as long. */
   public int work() {
-    return Math.max(1, write.taskCount + write.claimMax) + contentBytes() / BYTES_PER_WORK;
+    return Math.max(1, write.taskCount + write.claimMax)
+        + write.links / LINKS_PER_WORK
+        + contentBytes() / BYTES_PER_WORK;
+  }
+
+  /** Returns how many entries an enqueue's tasks have in their {@code after}. */
+  public int links() {
+    return write.links;
   }
 
   /** Returns about how much heap its contents take. A small task takes many times its size. */

@@ -5,6 +5,7 @@ import io.viewq.protocol.wire.QueueInfo;
 import io.viewq.protocol.wire.QueueList;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Resolved;
+import io.viewq.protocol.wire.TagInfo;
 import java.util.List;
 
 /**
@@ -24,6 +25,7 @@ final class ComparedReply {
       case EVENTS -> part.setEvents(of(reply.getEvents()));
       case LOCK ->
           part.setLock(reply.getLock().toBuilder().clearCapacity().clearHeld().clearHolders());
+      case TAG -> part.setTag(of(reply.getTag()));
       case QUEUE -> part.setQueue(of(reply.getQueue()));
       case QUEUES ->
           part.setQueues(
@@ -48,6 +50,11 @@ final class ComparedReply {
             .setChildren(page.getChildren())
             .setStart(page.getStart());
     return (page.hasDroppedAgoMs() ? part.setDroppedAgoMs(0) : part).build();
+  }
+
+  /** In a quarantine, the releases count some held tasks as overdue that are not. */
+  private static TagInfo of(TagInfo tag) {
+    return tag.toBuilder().setClaimed(tag.getClaimed() + tag.getOverdue()).clearOverdue().build();
   }
 
   private static List<QueueInfo> of(List<QueueInfo> queues) {

@@ -145,8 +145,11 @@ final class AnswerChecks {
       case Enqueue.Builder enqueue when isMended() -> checkCreated(enqueue, reply.getEnqueued());
       case Complete.Builder complete when isMended() && complete.hasNext() -> {
         checkYield(reply.getCompleted().getNext());
-        checkNoneIsLeft(
-            complete.getNext().toBuilder(), reply.getCompleted().getNext(), isBudgetTight());
+        Claims next = reply.getCompleted().getNext();
+        boolean mayBeLeftEmpty = board.version.isAtLeast(LogVersion.V9) && isBudgetTight();
+        if (next.getTasksCount() > 0 || !mayBeLeftEmpty) {
+          checkNoneIsLeft(complete.getNext().toBuilder(), next, isBudgetTight());
+        }
       }
       default -> {}
     }

@@ -110,8 +110,9 @@ class EntryLimitsTest {
   }
 
   @Test
-  void aDeferredCompletionChangesNothing() {
+  void aCompletionThatLevel3DefersForItsNextChangesNothing() {
     TestBoard board = newBoard();
+    board.version = LogVersion.V8;
     holdLocksAheadOfTheLastTask(board, 50);
     board.enqueue("other", task("job"));
     board.enqueue("pick", task("first").setPriority(-1));
@@ -143,7 +144,9 @@ class EntryLimitsTest {
       board.enqueue("heavy", task().setPayload(jsonOfBytes(64 << 10)));
       List<ClaimedTask> held = board.claim(2, "job");
       MessageLite.Builder command = verb.apply(held.getFirst());
-      if (!(command instanceof Complete.Builder complete && complete.hasNext())) {
+      if (command instanceof Complete.Builder complete && complete.hasNext()) {
+        board.version = LogVersion.V8; // Which defers it for its `next`.
+      } else {
         board.take("heavy"); // This uses up the entry.
       }
 

@@ -44,7 +44,12 @@ class FreedLockTest {
     for (int i = 0; i < QUEUES; i++) {
       board.apply(Configure.newBuilder().setQueue("other-" + i).setPaused(true));
     }
+    // Each `next` that comes back empty has set some of the paused queues aside.
     List<ClaimedTask> taken = next(held);
+    for (int tries = 0; taken.isEmpty() && tries < QUEUES / 100; tries++) {
+      board.enqueue("pick", task().setLock("aisle"));
+      taken = next(board.take("pick"));
+    }
     assertThat(taken).hasSize(1);
 
     board.apply(Configure.newBuilder().setQueue("other-4321").setPaused(false));

@@ -7,13 +7,13 @@ import static io.viewq.state.tasks.TestBoard.task;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.MessageLite;
-import io.viewq.protocol.testing.KnownIssue;
 import io.viewq.protocol.wire.ClaimedTask;
 import io.viewq.protocol.wire.Configure;
 import io.viewq.protocol.wire.NewTask;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.TaskState;
 import java.util.List;
+import java.util.function.IntFunction;
 import org.junit.jupiter.api.Test;
 
 /** What it costs others that {@link KeptLocks} keeps a lock for an urgent task. */
@@ -33,60 +33,140 @@ class KeptLocksTest {
     enqueueRoutesBehindAnUrgentTask();
     DockRoutes.DOCKS.forEach(dock -> setCapacity(dock, 0));
 
-    assertThat(ids(retryForAMinute(claimOf("move")).getClaims().getTasksList()))
+    assertThat(ids(retryWhileKept(claimOf("move")).getClaims().getTasksList()))
         .containsExactly("free");
   }
 
   @Test
-  @KnownIssue("all that is parked at a kept lock is reopened each second, even if the need goes on")
-  void aClaimNeverGetsPastManyRoutesToKeptDocks() {
+  void aClaimGetsPastManyRoutesToKeptDocks() {
     enqueueRoutesBehindAnUrgentTask();
 
-    assertThat(retryForAMinute(claimOf("move"))).isNull();
+    assertThat(ids(retryWhileKept(claimOf("move")).getClaims().getTasksList()))
+        .containsExactly("free");
   }
 
   @Test
-  @KnownIssue("all that is parked at a kept lock is reopened each second, even if the need goes on")
-  void aCompletionWithNextNeverEndsBesideKeptDocks() {
+  void itKeepsItsProgressWhileRoutesAreCancelled() {
+    enqueueRoutesBehindAnUrgentTask();
+    byte[] sent = board.send(claimOf("move"));
+
+    Reply reply = null;
+    for (int entry = 0; reply == null && entry < 200; entry++) {
+      board.enqueue("other", needing("called-off-" + entry, "dock-1", "dock-2"));
+      board.cancel("called-off-" + entry);
+      board.pass(MILLIS_PER_ENTRY);
+      board.board.beginEntry();
+      reply = board.applyInThisEntry(sent);
+    }
+
+    assertThat(reply).isNotNull();
+    assertThat(ids(reply.getClaims().getTasksList())).containsExactly("free");
+  }
+
+  @Test
+  void aCompletionDoesNotWaitForItsNext() {
     ClaimedTask count = enqueueRoutesBehindAnUrgentTask();
+    byte[] sent = board.send(completion(count).setNext(claimOf("move")));
 
-    assertThat(retryForAMinute(completion(count).setNext(claimOf("move")))).isNull();
-    assertThat(board.state("count")).isEqualTo(TaskState.CLAIMED);
+    board.board.beginEntry();
+    Reply reply = board.applyInThisEntry(sent);
+
+    assertThat(reply.getCompleted().hasNext()).isTrue();
+    assertThat(reply.getCompleted().getNext().getTasksList()).isEmpty();
+    assertThat(board.state("count")).isEqualTo(TaskState.COMPLETED);
   }
 
   @Test
-  @KnownIssue("a free lock is kept for as long as the urgent task waits for another")
-  void aRobotWaitsForEverForAnAisleThatIsKeptUntilItHasFinished() {
+  void aRobotThatWaitsForAKeptAisleGetsItAfterHalfAMinute() {
+    hold("pallet");
+    board.enqueue("rush", needing("rush", "pallet", "aisle", "dock").setPriority(URGENT));
+    board.enqueue("clear", needing("clear", "aisle", "dock"));
+    board.enqueue("clear", needing("sweep", "aisle"));
+
+    assertThat(waitToClear()).isEqualTo(Keeping.FIRST_WAIT_MILLIS);
+    assertThat(waitToClear()).as("the next one").isZero();
+  }
+
+  @Test
+  void itDoesSoThoughUrgentTasksComeAndGo() {
     hold("pallet");
     board.enqueue("rush", needing("rush", "pallet", "aisle").setPriority(URGENT));
     board.enqueue("clear", needing("clear", "aisle"));
 
-    for (int second = 0; second < 300; second++) {
-      assertThat(board.claim(1, "rush")).isEmpty();
-      assertThat(board.claim(1, "clear")).isEmpty();
-      board.pass(1_000);
+    while (board.claim(1, "rush", "clear").isEmpty()) {
+      assertThat(board.nowMillis).isLessThan(2 * Keeping.FIRST_WAIT_MILLIS);
+      String id = "called-off-" + board.nowMillis;
+      board.enqueue("rush", needing(id, "pallet", "aisle").setPriority(URGENT));
+      board.cancel(id);
+      board.pass(500);
     }
 
-    assertThat(board.state("count")).isEqualTo(TaskState.CLAIMED);
-    board.cancel("rush");
-    assertThat(ids(board.claim(1, "clear"))).containsExactly("clear");
+    assertThat(board.state("clear")).isEqualTo(TaskState.CLAIMED);
   }
 
   @Test
-  @KnownIssue("a task's place in line is checked only at locks that are full")
-  void aFreePalletIsKeptForAPickThatIsFarBackInItsAisle() {
-    int last = 4 * KeptLocks.FIRST_IN_LINE;
+  void routineTasksThatOutlastTheWaitDoNotStarveTheUrgentOne() {
+    int routineSeconds = 200;
+    List<String> locks = List.of("pallet", "aisle");
+    for (int i = 0; i < 50; i++) {
+      locks.forEach(lock -> board.enqueue(lock, task().setLock(lock)));
+    }
+    ClaimedTask[] held = {claimForAnHour("pallet"), claimForAnHour("aisle")};
+    int[] endSeconds = {routineSeconds / 2, routineSeconds};
+    board.enqueue("rush", needing("rush", "pallet", "aisle").setPriority(URGENT));
+
+    for (int second = 0; board.claim(1, "rush").isEmpty(); second++) {
+      assertThat(second).isLessThan(10 * routineSeconds);
+      for (int i = 0; i < held.length; i++) {
+        if (held[i] != null && second >= endSeconds[i]) {
+          board.apply(completion(held[i]));
+          held[i] = null;
+        }
+        if (held[i] == null) {
+          Reply reply = board.apply(claimOf(locks.get(i)).setLeaseMs(HOUR_MILLIS));
+          held[i] = reply.getClaims().getTasksList().stream().findFirst().orElse(null);
+          endSeconds[i] = second + routineSeconds;
+        }
+      }
+      board.pass(1_000);
+    }
+  }
+
+  @Test
+  void noPalletIsKeptForAPickThatIsFarBackInItsAisle() {
     setCapacity("aisle", 3);
-    for (int i = 0; i <= last; i++) {
-      board.enqueue("pick", needing("pick-" + i, "pallet-" + i, "aisle").setPriority(URGENT));
+
+    assertOnlyTheFirstPalletsAreKept(LockNeeds.FIRST_IN_LINE, _ -> "aisle");
+  }
+
+  @Test
+  void norForOneThatIsFarBackInItsQueue() {
+    assertOnlyTheFirstPalletsAreKept(LockNeeds.FIRST_OFFERS, i -> "bin-" + i);
+  }
+
+  private void assertOnlyTheFirstPalletsAreKept(int kept, IntFunction<String> otherLock) {
+    for (int i = 0; i < 2 * kept; i++) {
+      board.enqueue(
+          "pick", needing("pick-" + i, "pallet-" + i, otherLock.apply(i)).setPriority(URGENT));
     }
     assertThat(ids(board.claim(1, "pick"))).containsExactly("pick-0");
-    board.enqueue("count", needing("count", "pallet-" + last));
+    board.enqueue("count", needing("near", "pallet-" + kept));
+    board.enqueue("count", needing("far", "pallet-" + (kept + 1)));
 
+    assertThat(ids(board.claim(1, "count"))).containsExactly("far");
     assertThat(board.claim(1, "count")).isEmpty();
+  }
 
-    board.cancel("pick-" + last);
-    assertThat(ids(board.claim(1, "count"))).containsExactly("count");
+  /** Returns how long it takes until the next clearing is given out, and completes that. */
+  private long waitToClear() {
+    long beganMillis = board.nowMillis;
+    List<ClaimedTask> claimed;
+    while ((claimed = board.claim(1, "rush", "clear")).isEmpty()) {
+      assertThat(board.nowMillis).isLessThan(HOUR_MILLIS / 10);
+      board.pass(1_000);
+    }
+    board.apply(completion(claimed.getFirst()));
+    return board.nowMillis - beganMillis;
   }
 
   /** Returns the claim that holds the pallet for which the urgent task waits. */
@@ -98,10 +178,12 @@ class KeptLocksTest {
   }
 
   /** Returns null if every entry has deferred the command. */
-  private Reply retryForAMinute(MessageLite.Builder command) {
+  private Reply retryWhileKept(MessageLite.Builder command) {
     byte[] sent = board.send(command);
     Reply reply = null;
-    for (int millis = 0; reply == null && millis < 60_000; millis += MILLIS_PER_ENTRY) {
+    for (int millis = 0;
+        reply == null && millis < Keeping.FIRST_WAIT_MILLIS;
+        millis += MILLIS_PER_ENTRY) {
       board.pass(MILLIS_PER_ENTRY);
       board.board.beginEntry();
       reply = board.applyInThisEntry(sent);
@@ -111,7 +193,11 @@ class KeptLocksTest {
 
   private ClaimedTask hold(String lock) {
     board.enqueue("count", needing("count", lock));
-    return board.apply(claimOf("count").setLeaseMs(HOUR_MILLIS)).getClaims().getTasks(0);
+    return claimForAnHour("count");
+  }
+
+  private ClaimedTask claimForAnHour(String queue) {
+    return board.apply(claimOf(queue).setLeaseMs(HOUR_MILLIS)).getClaims().getTasks(0);
   }
 
   private void setCapacity(String lock, int capacity) {

@@ -5,6 +5,7 @@ import static io.viewq.state.tasks.BoardAudit.expect;
 import com.google.protobuf.MessageLite;
 import io.viewq.protocol.ZoneChoice;
 import io.viewq.protocol.ZonePrefix;
+import io.viewq.protocol.wire.Enqueue;
 import io.viewq.protocol.wire.EventPage;
 import io.viewq.protocol.wire.ListTasks;
 import io.viewq.protocol.wire.ReadEvents;
@@ -36,6 +37,12 @@ final class MixedRun {
 
   private static final List<String> WORKERS = List.of("robot-1", "robot-2", "robot-3");
   private static final int MOST_TIMER_MESSAGES = 100_000;
+  private static final int MOST_TRIES = 300;
+
+  /** What one of the {@link MixedCommands} may do beyond the limits, once it has begun. */
+  private static final int MOST_FURTHER_WORK = 400;
+
+  private static final int WORK_PER_NEW_TASK = 5;
 
   /** A command, with what its sender saw of its ids and locks. */
   private record Sent(MessageLite.Builder command, byte[] bytes) {}
@@ -219,17 +226,54 @@ final class MixedRun {
   }
 
   private void apply(Sent sent) {
+    if (tryToApply(sent)) {
+      return;
+    } else if (calm.version.isAtLeast(LogVersion.V9) && dice.chance(10)) {
+      repeatUntilApplied(sent);
+    } else {
+      dice.sometimes(70, () -> inFlight.add(sent));
+    }
+  }
+
+  /** Timers come in between, at a pace at which every second try meets the alarms of kept locks. */
+  private void repeatUntilApplied(Sent sent) {
+    int tries = 0;
+    do {
+      expect(tries++ < MOST_TRIES, "a repeated command does not end", sent.command());
+      runTimers(KeptLocks.RECHECK_MILLIS / 2);
+      beginEntry();
+    } while (!tryToApply(sent));
+  }
+
+  /** Returns false if it was deferred. */
+  private boolean tryToApply(Sent sent) {
     answers.before(sent.command());
+    long workBefore = workDone();
     Reply reply = calm.applyInThisEntry(sent.bytes());
     expect(Objects.equals(harried.applyInThisEntry(sent.bytes()), reply), "replies differ", reply);
+    checkWork(workBefore, sent.command());
     checkBoards();
     if (reply == null) {
-      dice.sometimes(70, () -> inFlight.add(sent));
+      return false;
     } else if (reply.equals(TestBoard.RUNNING)) {
       running.put(calm.lastBegun, sent.command());
     } else {
       noteResult(sent.command(), reply);
     }
+    return true;
+  }
+
+  private long workDone() {
+    return calm.board.tables().budget().workDone();
+  }
+
+  private void checkWork(long workBefore, Object message) {
+    long work = workDone() - workBefore;
+    long tasks = message instanceof Enqueue.Builder enqueue ? enqueue.getTasksCount() : 0;
+    expect(
+        work <= 2L * calm.limits.workPerZone() + MOST_FURTHER_WORK + WORK_PER_NEW_TASK * tasks,
+        "a message has done the work of " + work,
+        message);
   }
 
   private void noteResult(MessageLite.Builder command, Reply reply) {
@@ -244,6 +288,7 @@ final class MixedRun {
       board.nowMillis += millis;
       board.runTimers();
     }
+    checkWork(0, "timers");
     expect(harried.ended.equals(calm.ended), "results differ", calm.ended);
     calm.ended.forEach(reply -> noteResult(running.remove(calm.lastEnded), reply));
     checkBoards();

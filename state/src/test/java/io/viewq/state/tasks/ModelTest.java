@@ -118,6 +118,7 @@ class ModelTest {
     commands.sharesLocks = sharesLocks;
     reference.mayEndShort =
         sharesLocks && limits.lanesPerEntry() < EntryLimits.DEFAULT.lanesPerEntry();
+    reference.mayLeaveNextEmpty = limits.lanesPerEntry() < EntryLimits.DEFAULT.lanesPerEntry();
     for (int step = 0; step < STEPS; step++) {
       changeAndCheckAnnouncement();
       harry();

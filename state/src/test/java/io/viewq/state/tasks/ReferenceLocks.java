@@ -84,7 +84,7 @@ final class ReferenceLocks {
   private boolean isSurelyKeptFor(Item urgent, Item item) {
     return isMoreUrgent(urgent, item)
         && urgent.info.getQueue().equals(item.info.getQueue())
-        && of(urgent).stream().allMatch(lock -> wanting(lock).count() <= KeptLocks.FIRST_IN_LINE)
+        && of(urgent).stream().allMatch(lock -> wanting(lock).count() <= LockNeeds.FIRST_IN_LINE)
         && fullOf(urgent).stream()
             .allMatch(
                 lock ->

@@ -123,6 +123,9 @@ final class ReferenceZone {
   /** Whether entries have so little room that a claim of shared locks may end short. */
   boolean mayEndShort;
 
+  /** Whether the replicas' limits are so tight that a {@code next} may have no room to begin. */
+  boolean mayLeaveNextEmpty;
+
   /** The finished tasks whose dependants have yet to hear of it. */
   private final List<Item> ended = new ArrayList<>();
 
@@ -552,7 +555,7 @@ final class ReferenceZone {
     return enqueued;
   }
 
-  private static boolean isSameWork(Item earlier, String queue, NewTask repeat) {
+  private boolean isSameWork(Item earlier, String queue, NewTask repeat) {
     NewTask first = earlier.given.getTasks(0);
     UnaryOperator<NewTask> work =
         task ->
@@ -573,7 +576,16 @@ final class ReferenceZone {
         && repeat.getAfterList().stream()
             .allMatch(id -> first.getAfterList().contains(id) || earlier.added.contains(id))
         && earlier.info.getWaitingForList().stream()
-            .allMatch(id -> repeat.getAfterList().contains(id) || earlier.added.contains(id));
+            .allMatch(id -> repeat.getAfterList().contains(id) || earlier.added.contains(id))
+        && (earlier.is(CANCELLED)
+            || repeat.getAfterList().stream()
+                .map(items::get)
+                .allMatch(
+                    step ->
+                        step == null
+                            || step.is(COMPLETED)
+                            || step.is(CANCELLED)
+                            || earlier.info.getWaitingForList().contains(step.info.getId())));
   }
 
   private void requireAwaitedIds(Enqueue enqueue) {
@@ -669,7 +681,9 @@ final class ReferenceZone {
       ReferenceLocks locks = locks();
       int index = claims.getTasksCount();
       String chosen = index < granted.size() ? granted.get(index) : null;
-      if (chosen == null && mayEndShort && (index > 0 || isNext)) {
+      if (chosen == null
+          && ((mayEndShort && (index > 0 || isNext))
+              || (mayLeaveNextEmpty && isNext && index == 0))) {
         break;
       }
       Optional<Item> first =

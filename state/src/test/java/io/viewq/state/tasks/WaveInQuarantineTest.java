@@ -4,7 +4,6 @@ import static io.viewq.state.tasks.TestBoard.claimOf;
 import static io.viewq.state.tasks.TestBoard.task;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.viewq.protocol.testing.KnownIssue;
 import io.viewq.protocol.wire.GetTag;
 import io.viewq.protocol.wire.TagInfo;
 import io.viewq.protocol.wire.TaskState;
@@ -18,8 +17,7 @@ class WaveInQuarantineTest {
   private final TestBoard board = new TestBoard(60_000, 1 << 20);
 
   @Test
-  @KnownIssue("a tag's counts leave the suspended leases out, and then go by the clock")
-  void aWaveCountsHeldTasksAsOverdue() {
+  void aWaveCountsNoHeldTaskAsOverdue() {
     for (String queue : QUEUES) {
       board.enqueue(queue, task(queue).setTag("noon"));
       board.apply(claimOf(queue).setLeaseMs(LEASE_MILLIS));
@@ -30,7 +28,7 @@ class WaveInQuarantineTest {
 
     assertThat(QUEUES).map(board::state).containsOnly(TaskState.CLAIMED);
     TagInfo wave = board.read(GetTag.newBuilder().setTag("noon")).getTag();
-    assertThat(wave.getClaimed()).isEqualTo(1);
-    assertThat(wave.getOverdue()).isEqualTo(2);
+    assertThat(wave.getClaimed()).isEqualTo(3);
+    assertThat(wave.getOverdue()).isZero();
   }
 }

@@ -113,17 +113,34 @@ final class Writes {
     if (state == CANCELLED && enqueue.getReopenCancelled()) {
       return created(earlier.id);
     }
+    boolean isAhead = state != CANCELLED && goesAheadOfStep(earlier, given);
     boolean differs = !earlier.isSameWorkAs(enqueue.getQueue(), given);
+    if (isAhead && !differs) { // Level 4 calls that a conflict, and a history may be of level 3.
+      return taken(earlier, state, shown.getConflict());
+    }
     // Level 2 compares less, and its rows do not say which queue a task has been moved from.
     boolean isCertain =
         !mayHaveOlderNodes
             || (differs
                 ? !earlier.hasPayloadAndLockOf(given) && !Task.isFinished(state)
                 : enqueue.getQueue().equals(earlier.queue.name));
+    return taken(earlier, state, isCertain ? differs : shown.getConflict());
+  }
+
+  /** Whether the repeat names an unfinished task for which the earlier one does not wait. */
+  private boolean goesAheadOfStep(Task earlier, NewTask repeat) {
+    return repeat.getAfterList().stream()
+        .map(board::find)
+        .anyMatch(
+            step ->
+                step != null && !Task.isFinished(step.state) && !earlier.awaited.contains(step));
+  }
+
+  private static EnqueuedTask taken(Task earlier, TaskState state, boolean isConflict) {
     return EnqueuedTask.newBuilder()
         .setId(earlier.id)
         .setState(state)
-        .setConflict(isCertain ? differs : shown.getConflict())
+        .setConflict(isConflict)
         .build();
   }
 

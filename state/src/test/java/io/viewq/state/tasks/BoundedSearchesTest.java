@@ -5,18 +5,19 @@ import static io.viewq.state.tasks.TestBoard.completion;
 import static io.viewq.state.tasks.TestBoard.task;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.viewq.protocol.testing.KnownIssue;
+import com.google.protobuf.MessageLite;
+import io.viewq.protocol.wire.ClaimOrder;
 import io.viewq.protocol.wire.Configure;
 import io.viewq.protocol.wire.Enqueue;
 import io.viewq.protocol.wire.NewTask;
-import io.viewq.protocol.wire.TaskInfo;
+import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.TaskState;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-/** Work that {@link EntryLimits} does not bound. It is counted, so speed plays no part. */
-class UnboundedWorkTest {
+/** Searches and walks that must not grow with the state. It counts their work, not their time. */
+class BoundedSearchesTest {
   private static final int KEEP_MILLIS = 20_000;
   private static final int PICKS_PER_PACK = 100;
   private static final int REFILLS = 50;
@@ -25,28 +26,11 @@ class UnboundedWorkTest {
   private final TestBoard board = new TestBoard(KEEP_MILLIS, LIMITS, 16 << 20);
 
   @Test
-  @KnownIssue("the budget is asked only before an enqueue begins, however many links it makes")
-  void oneEntryLinksAllPicksOfAWideEnqueue() {
-    int packs = 20;
-    byte[] sent = board.send(enqueuePicksOf(packs));
-
-    board.board.beginEntry();
-
-    assertThat(board.applyInThisEntry(sent).getEnqueued().getTasksCount()).isEqualTo(packs);
-    assertThat(
-            board.list("out", TaskState.BLOCKED, packs).stream()
-                .mapToInt(TaskInfo::getWaitingForCount)
-                .sum())
-        .isGreaterThan(30 * LIMITS.workPerZone());
-  }
-
-  @Test
-  @KnownIssue("a claim's search stops when its lanes run out, and never for its work")
-  void oneClaimLooksAtAllUrgentTasksAgainForEachThatItPasses() {
+  void aClaimDoesNotLookAtAllUrgentTasksAgainForEachThatItPasses() {
     setCapacity("gate", 0);
     List<String> stations = IntStream.range(0, 16).mapToObj(i -> "station-" + i).toList();
     for (String station : stations) {
-      for (int i = 0; i < KeptLocks.FIRST_IN_LINE; i++) {
+      for (int i = 0; i < LockNeeds.FIRST_IN_LINE; i++) {
         board.enqueue(station, task().addLocks("junction").addLocks("gate").setPriority(-1));
       }
     }
@@ -54,12 +38,41 @@ class UnboundedWorkTest {
     board.take("count");
     DockRoutes.enqueue(board, "junction");
     stations.forEach(station -> assertThat(board.claim(1, station)).isEmpty());
-    byte[] sent = board.send(claimOf("move"));
 
-    board.board.beginEntry();
+    assertThat(mostWorkOfAnEntry(claimOf("move"))).isLessThan(40L * LIMITS.workPerZone());
+  }
 
-    assertThat(board.applyInThisEntry(sent).hasClaims()).isTrue();
-    assertThat(board.board.tables().budget().workDone()).isGreaterThan(100L * LIMITS.workPerZone());
+  @Test
+  void aClaimByPriorityJudgesOnlyTheOfferThatItWouldTake() {
+    setCapacity("gate", 0);
+    String[] queues = IntStream.range(0, 32).mapToObj(i -> "dock-" + i).toArray(String[]::new);
+    for (String queue : queues) {
+      for (int i = 0; i < LockNeeds.FIRST_IN_LINE; i++) {
+        board.enqueue("station", task().addLocks(queue).addLocks("gate").setPriority(-1));
+      }
+      board.enqueue(queue, task().setLock(queue));
+    }
+    assertThat(board.claim(1, "station")).isEmpty();
+
+    assertThat(mostWorkOfAnEntry(claimOf(queues).setOrder(ClaimOrder.PRIORITY)))
+        .isLessThan(LIMITS.workPerZone());
+  }
+
+  /** Sends the command until it is applied, with timers in between. */
+  private long mostWorkOfAnEntry(MessageLite.Builder command) {
+    byte[] sent = board.send(command);
+    long most = 0;
+    for (int entries = 0; entries < 1_000; entries++) {
+      board.board.beginEntry();
+      Reply reply = board.applyInThisEntry(sent);
+      most = Math.max(most, board.board.tables().budget().workDone());
+      if (reply != null) {
+        return most;
+      }
+      board.runTimers();
+      most = Math.max(most, board.board.tables().budget().workDone());
+    }
+    throw new AssertionError("the command does not end");
   }
 
   @Test
@@ -68,19 +81,39 @@ class UnboundedWorkTest {
   }
 
   @Test
-  @KnownIssue("a walk that is cut short does not move the shared step's alarm on")
-  void eachTaskWalksThroughOverAThousandStepsByItselfAndNothingIsForgottenMeanwhile() {
-    assertThat(timerEntriesToRememberStepsOf(11)).isGreaterThanOrEqualTo(REFILLS);
+  void andSoTheyDoThroughOverAThousand() {
+    assertThat(timerEntriesToRememberStepsOf(11)).isLessThan(REFILLS / 5);
+
+    board.zone = "zone";
+    assertThat(board.state("truck")).isEqualTo(TaskState.COMPLETED);
+    assertThat(board.state("pick-0-0")).isEqualTo(TaskState.COMPLETED);
+    assertThat(board.state("pick-9-0")).isEqualTo(TaskState.COMPLETED);
+  }
+
+  @Test
+  void andAlsoIfEachHasAStepOfItsOwnInBetween() {
+    assertThat(timerEntriesToRememberStepsOf(11, /* hasOwnSteps= */ true)).isLessThan(REFILLS / 5);
   }
 
   /** Returns how many entries with timers it takes until another zone forgets a finished task. */
   private int timerEntriesToRememberStepsOf(int packs) {
+    return timerEntriesToRememberStepsOf(packs, /* hasOwnSteps= */ false);
+  }
+
+  private int timerEntriesToRememberStepsOf(int packs, boolean hasOwnSteps) {
     board.apply(enqueuePicksOf(packs));
     NewTask.Builder truck = task("truck");
     IntStream.range(0, packs).forEach(pack -> truck.addAfter("pack-" + pack));
     board.enqueue("out", truck);
-    IntStream.range(0, REFILLS).forEach(_ -> board.enqueue("refill", task().addAfter("truck")));
-    while (board.state("truck") != TaskState.COMPLETED) {
+    String last = "truck";
+    for (int i = 0; i < REFILLS; i++) {
+      if (hasOwnSteps) {
+        last = "unload-" + i;
+        board.enqueue("out", task(last).addAfter("truck"));
+      }
+      board.enqueue("refill", task().addAfter(last));
+    }
+    while (board.state(last) != TaskState.COMPLETED) {
       board.apply(completion(board.take("out")));
       board.pass(0);
     }

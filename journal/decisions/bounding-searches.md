@@ -1,0 +1,49 @@
+# Bounding kept locks and wide enqueues
+
+Topic: Tasks and storage
+
+An entry's budget was asked only before an operation began, and timers could undo what a deferred claim had done. From level 4, a search keeps its progress, a kept place lapses, and the look-ups of a wide enqueue are spread over timers.
+The options that were not chosen were judged by reasoning, and not built.
+
+## Keeping a claim's progress
+
+A kept lock now stores the most urgent priority that is parked at it. Its alarm asks whether the lock is still needed before that priority, and if so only moves on. The same number lets a claim park further tasks with no look at the urgent ones.
+
+A search stops once it has done half an entry's work in such looks, but never before it has judged one task, so each try gets further. A claim by priority used to judge the head of each of its 32 queues, which no deferral can shorten. It now judges only the one that it would take.
+The floor is one task's eight locks, each with up to 512 urgent tasks.
+
+## How long a place stands idle
+
+| option | verdict |
+|---|---|
+| A fixed wait, and then one task passes | Routine tasks that outlast the wait starve the urgent one. A clearing behind 100 other tasks waits 100 times |
+| Stop keeping while the same holder is in the way | It needs a record for each urgent task and lock. With one for each lock, two urgent tasks take turns for ever |
+| 30 s, then open until taken and for half as long. Each further lapse takes twice as long, up to 16 minutes | Chosen. It needs only the lock's row. A place is kept for two thirds of the time, so two locks' waits must overlap |
+
+Routine tasks that hold their locks for well over 16 minutes can therefore still delay an urgent task for long. A task with one lapsed lock passes its other kept locks too, or it would wait for each in turn.
+
+## A completion and its `next`
+
+Counting deferrals, and giving `next` up after a few, would need a count in the task's row, and the pallet would stay held meanwhile. So a `next` that cannot be rehearsed is empty at once. What the rehearsal has parked stays parked, and the device's next claim goes on from there.
+
+## Wide enqueues
+
+An enqueue is applied whole or refused whole, and may name 100,000 ids.
+
+| option | verdict |
+|---|---|
+| A lower limit | It breaks programs that follow the manual |
+| Each deferred copy looks up 2,048 ids | The request would go through the log 49 times, which is 200 MB |
+| Create the tasks unlinked, and let a job link them | A task whose steps are long done would read as blocked after the answer. Reopening, forgetting and the search for cycles would all have to wait for the job |
+| Link ahead of time to tasks that do not exist yet | It bounds the last entry too, but every walk over links must know of them, and they need a ticket apart from the task's |
+| Timers take the picks out of their runs, and note the finished ones | Chosen. No client can see it, and any copy of the request can use it |
+
+So the last entry still makes all the links. That is bounded by the request's size, not by the budget.
+A deferred call now pauses for a millisecond for each 2 KiB, and goes at once when the survey ends.
+
+## Checks that changed
+
+- `MixedRun` caps each message's work, and repeats some deferred commands until they end while timers run.
+- `ModelTest` and `AnswerChecks` allow an empty `next` at level 4, but only under tight limits or during a recall.
+- Two tests in `EntryLimitsTest` of a completion that waits for its `next` now run at level 3. `FreedLockTest` repeats a `next` that is empty.
+- The manual's promise that a place is kept for as long as it is needed now has the bound above.
