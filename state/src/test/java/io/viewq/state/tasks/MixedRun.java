@@ -228,18 +228,27 @@ final class MixedRun {
   private void apply(Sent sent) {
     if (tryToApply(sent)) {
       return;
-    } else if (calm.version.isAtLeast(LogVersion.V9) && dice.chance(10)) {
+    } else if (calm.version.isAtLeast(LogVersion.V9)
+        && dice.chance(calm.board.hasJobs() ? 1 : 10)) {
       repeatUntilApplied(sent);
     } else {
       dice.sometimes(70, () -> inFlight.add(sent));
     }
   }
 
-  /** Timers come in between, at a pace at which every second try meets the alarms of kept locks. */
+  /**
+   * Timers come in between, at a pace at which every second try meets the alarms of kept locks. A
+   * command may wait for jobs, so only the tries without any count.
+   */
   private void repeatUntilApplied(Sent sent) {
     int tries = 0;
+    int messages = 0;
     do {
-      expect(tries++ < MOST_TRIES, "a repeated command does not end", sent.command());
+      tries += calm.board.hasJobs() ? 0 : 1;
+      expect(
+          tries < MOST_TRIES && messages++ < MOST_TIMER_MESSAGES,
+          "a repeated command does not end",
+          sent.command());
       runTimers(KeptLocks.RECHECK_MILLIS / 2);
       beginEntry();
     } while (!tryToApply(sent));
