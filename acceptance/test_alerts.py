@@ -26,7 +26,7 @@ class AlertsTest(unittest.TestCase):
         samples += self.samples_of_a_standby()
         exported = {name: set(re.findall(r'(\w+)="', labels)) for name, labels in samples}
         exported["up"] = set()
-        exported.update({rule["record"]: {"site"} for rule in RULES if "record" in rule})
+        exported.update({rule["record"]: {"site", "place"} for rule in RULES if "record" in rule})
 
         for rule in RULES:
             with self.subTest(rule.get("alert") or rule["record"]):

@@ -572,20 +572,19 @@ tests:
             exp_annotations:
               summary: "Most nodes that work with n5 cannot reach it."
 
-  - name: one site of two is quarantined, and later resumed
+  - name: a site is quarantined at its host, and later resumed
     interval: 1m
     input_series:
-      - { series: 'viewq_node_info{job="viewq", instance="n1", node="n1", site="a"}', values: 1x12 }
       - { series: 'viewq_node_info{job="viewq", instance="n2", node="n2", site="b"}', values: 1x12 }
-      - { series: 'viewq_quarantined{job="viewq", instance="n1"}', values: 8x4 0x7 }
-      - { series: 'viewq_quarantined{job="viewq", instance="n2"}', values: 0x12 }
+      - { series: 'viewq_quarantined{job="viewq", instance="n2", site="a"}', values: 8x4 0x7 }
+      - { series: 'viewq_quarantined{job="viewq", instance="n2", site="b"}', values: 0x12 }
     alert_rule_test:
       - alertname: ViewqQuarantined
         eval_time: 2m
         exp_alerts:
           - exp_labels: { job: viewq, site: a, severity: critical }
             exp_annotations:
-              summary: "Zones at a were recovered or restored, and give out no task until 'viewq resume'."
+              summary: "Zones of a were recovered, restored or promoted. They give out no task until 'viewq resume'."
       - { alertname: ViewqQuarantined, eval_time: 8m }
 
   - name: a site is promoted, and its old nodes confirm the fence later
@@ -627,3 +626,66 @@ tests:
               summary: "The standby of a is over a minute behind, or cannot be scraped."
       - { alertname: ViewqStandbyBehind, eval_time: 22m }
       - { alertname: ViewqStandbyBehind, eval_time: 32m, exp_alerts: *behind }
+
+  - name: a site's own Prometheus, while that site serves at its host
+    interval: 1m
+    input_series:
+      - { series: 'viewq_node_info{job="viewq", instance="n1", node="n1", site="a"}', values: 1x20 }
+      - { series: 'viewq_groups{job="viewq", instance="n1"}', values: 3x20 }
+      - { series: 'viewq_site_groups{job="viewq", instance="n1", site="a"}', values: 1x20 }
+      - { series: 'viewq_site_groups{job="viewq", instance="n1", site="hq"}', values: 1x20 }
+      - { series: 'viewq_site_place{job="viewq", instance="n1", site="a", place="hq"}', values: 1x20 }
+      - { series: 'viewq_site_place{job="viewq", instance="n1", site="hq", place="hq"}', values: 1x20 }
+    promql_expr_test:
+      - { expr: ALERTS, eval_time: 15m }
+
+  - name: a lost site stops at its host, and a node that is cut off has it at home
+    interval: 1m
+    input_series:
+      - { series: 'viewq_node_info{job="viewq", instance="n2", node="n2", site="hq"}', values: 1x20 }
+      - { series: 'viewq_map_version{job="viewq", instance="n2"}', values: 9x20 }
+      - { series: 'viewq_site_groups{job="viewq", instance="n2", site="a"}', values: 1x20 }
+      - { series: 'viewq_site_place{job="viewq", instance="n2", site="a", place="hq"}', values: 1x20 }
+      - { series: 'viewq_group_ready{job="viewq", instance="n2", group="1", site="a"}', values: 1x9 0x10 }
+      - { series: 'viewq_groups{job="viewq", instance="n2"}', values: 1x20 }
+      - { series: 'viewq_map_version{job="viewq", instance="n3"}', values: 8x20 }
+      - { series: 'viewq_site_place{job="viewq", instance="n3", site="a", place="a"}', values: 1x20 }
+    alert_rule_test:
+      - { alertname: ViewqGroupsNotServing, eval_time: 8m }
+      - alertname: ViewqGroupsNotServing
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: { job: viewq, site: a, severity: critical }
+            exp_annotations:
+              summary: "1 group(s) of a do not serve, so their zones are at a standstill."
+
+  - name: one Prometheus never scrapes a standby's host, and another has lost it for over a day
+    interval: 2m
+    input_series:
+      - { series: 'viewq_node_info{job="viewq-own", instance="n1", node="n1", site="a"}', values: 1x780 }
+      - { series: 'viewq_standby_keepers{job="viewq-own", instance="n1", site="a", place="hq"}', values: 1x780 }
+      - { series: 'viewq_node_info{job="viewq", instance="n1", node="n1", site="a"}', values: 1x780 }
+      - { series: 'viewq_site_groups{job="viewq", instance="n1", site="hq"}', values: 1x780 }
+      - { series: 'viewq_standby_keepers{job="viewq", instance="n1", site="a", place="hq"}', values: 1x780 }
+      - { series: 'up{job="viewq", instance="n2"}', values: 1x9 0x770 }
+      - { series: 'viewq_node_info{job="viewq", instance="n2", node="n2", site="hq"}', values: 1x9 stale }
+      - { series: 'viewq_standby_lag_seconds{job="viewq", instance="n2", site="a"}', values: 0x9 stale }
+      - { series: 'viewq_standby_missing_groups{job="viewq", instance="n2", site="a"}', values: 0x9 stale }
+    alert_rule_test:
+      - { alertname: ViewqStandbyBehind, eval_time: 16m }
+      - { alertname: ViewqStandbyBehind, eval_time: 25h, exp_alerts: *behind }
+      - alertname: ViewqSiteUnreachable
+        eval_time: 25h
+        exp_alerts:
+          - exp_labels: { job: viewq, site: hq, severity: warning }
+            exp_annotations:
+              summary: "No node of hq can be scraped. It may be cut off and working, or down."
+
+  - name: a site switches to its host and back
+    interval: 1m
+    input_series:
+      - { series: 'viewq_group_view{job="viewq", instance="n1", group="1", site="a"}', values: 5x11 20 35x20 }
+      - { series: 'viewq_site_place{job="viewq", instance="n1", site="a", place="a"}', values: 1x11 stale 1x20 }
+      - { series: 'viewq_site_place{job="viewq", instance="n1", site="a", place="hq"}', values: _x12 1 stale }
+    alert_rule_test:
+      - { alertname: ViewqViewsChurning, eval_time: 20m }

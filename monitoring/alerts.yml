@@ -10,13 +10,35 @@ groups:
           or max by (job) (viewq_groups)
           - (sum by (job) (max by (job, site) (viewq_site_groups)) or 0 * max by (job) (viewq_groups))
 
-      # A site works while it is cut off, so nothing is concluded about one that is not scraped. Nor
-      # about the shared groups and the directory, which have no site, unless most sites are scraped.
+      # A node that is cut off may not know where a site has gone.
+      - record: viewq:old_map
+        expr: viewq_map_version < on (job) group_left max by (job) (viewq_map_version)
+
+      # The sites whose nodes have each site's groups. A node before 0.6.0 does not say.
+      - record: viewq:places
+        expr: |
+          group by (job, site, place) (viewq_site_place unless on (job, instance) viewq:old_map)
+          or on (job, site)
+          label_replace(group by (job, site) (viewq_site_groups), "place", "$1", "site", "(.*)")
+
+      - record: viewq:scraped
+        expr: group by (job, place) (label_replace(viewq_node_info, "place", "$1", "site", "(.*)"))
+
+      # The places that this Prometheus is meant to scrape. It forgets none while a target is down.
+      - record: viewq:watched
+        expr: |
+          group by (job, place) (last_over_time(viewq:scraped[1d]))
+          or group by (job, place) (last_over_time(viewq:watched[1h])) and on (job) up == 0
+
+      # A site works while it is cut off, so nothing is concluded about one that serves where no node is
+      # scraped. Nor about the shared groups and the directory, unless most places are scraped.
       - record: viewq:unobserved
         expr: |
-          group by (job, site) (viewq_site_groups) unless on (job, site) viewq_node_info
-          or count by (job) (group by (job, site) (viewq_node_info{site!=""}))
-          <= count by (job) (group by (job, site) (viewq_site_groups)) / 2
+          group by (job, site) (viewq:places unless on (job, place) viewq:scraped)
+          or (
+            count by (job) (viewq:scraped{place!=""} and on (job, place) viewq:places)
+            or 0 * count by (job) (viewq:scraped{place!=""})
+          ) <= count by (job) (group by (job, place) (viewq:places{place!=""})) / 2
 
       - alert: ViewqGroupsNotServing
         # A group whose nodes are all down exports nothing, so it is missing from the number that any
@@ -59,12 +81,11 @@ groups:
           summary: "{{ $value }} group(s) {{ with $labels.site }}of {{ . }} {{ end }}would stop at one more failure."
 
       - alert: ViewqQuarantined
-        expr: |
-          group by (job, site) (viewq_node_info and on (job, instance) viewq_quarantined > 0)
+        expr: group by (job, site) (viewq_quarantined > 0)
         labels: { severity: critical }
         annotations:
           summary: >-
-            Zones {{ with $labels.site }}at {{ . }} {{ end }}were recovered or restored, and give out no task until 'viewq resume'.
+            Zones {{ with $labels.site }}of {{ . }} {{ end }}were recovered, restored or promoted. They give out no task until 'viewq resume'.
 
       - alert: ViewqUnfenced
         expr: group by (job, site) (viewq_unfenced == 1)
@@ -103,17 +124,22 @@ groups:
 
       - alert: ViewqSiteUnreachable
         expr: |
-          group by (job, site) (last_over_time(viewq_node_info{site!=""}[1d]))
-          and on (job, site) viewq:unobserved
+          group by (job, site) (
+            label_replace(viewq:watched{place!=""} unless viewq:scraped, "site", "$1", "place", "(.*)")
+          ) and on (job, site) viewq_site_groups
         for: 30s
         labels: { severity: warning }
         annotations:
           summary: "No node of {{ $labels.site }} can be scraped. It may be cut off and working, or down."
 
       - alert: ViewqStandbyBehind
-        # A keeper that has only just begun has a short lag, and nothing to show for it.
+        # Only the keepers know the lag. One that has only just begun has a short one, and nothing to
+        # show for it.
         expr: |
-          group by (job, site) (viewq_standby_keepers)
+          group by (job, site) (
+            (viewq_standby_keepers{place=""} or viewq_standby_keepers and on (job, place) viewq:watched)
+            unless on (job, instance) viewq:old_map
+          )
           unless on (job, site)
           (viewq_standby_lag_seconds <= 60 and viewq_standby_missing_groups == 0)
         for: 5m
@@ -161,11 +187,13 @@ groups:
           summary: "{{ $labels.instance }} has started {{ $value }} times in 30 minutes."
 
       - alert: ViewqViewsChurning
-        # Restarting each of five replicas in turn, for an upgrade, stays below this.
+        # Restarting each of five replicas in turn, for an upgrade, stays below this. A switch to a
+        # site's standby and back does not.
         expr: |
           count by (job) (
-            max by (job, group) (viewq_group_view)
-            - max by (job, group) (viewq_group_view offset 10m) > 25
+            max by (job, site, group) (viewq_group_view)
+            - max by (job, site, group) (viewq_group_view offset 10m) > 25
+            unless on (job, site) (last_over_time(viewq:places[10m]) unless viewq:places)
           )
         for: 5m
         labels: { severity: warning }

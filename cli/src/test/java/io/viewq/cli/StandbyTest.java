@@ -84,11 +84,13 @@ class StandbyTest extends InProcessClusterScenario {
       assertThat(pageAtKeeper(own, path)).contains("wh01");
     }
     assertThat(pageAtKeeper(other, "/metrics").lines().filter(it -> it.contains("wh01")))
-        .singleElement()
-        .asString()
-        .startsWith("viewq_site_groups");
+        .map(it -> it.substring(0, it.indexOf('{')))
+        .containsExactly("viewq_site_groups", "viewq_site_place");
     assertThat(pageAtKeeper(own, "/metrics"))
         .contains(
+            "viewq_site_place{place=\"wh01\",site=\"wh01\"}",
+            "viewq_standby_keepers{place=\"hq\",site=\"wh01\"}",
+            "viewq_standby_missing_groups{site=\"wh01\"}",
             "viewq_standby_lag_seconds{site=\"wh01\"}",
             "viewq_standby_received_bytes_total{site=\"wh01\"}",
             "viewq_group_ready{")

@@ -256,7 +256,7 @@ public final class Node implements AutoCloseable {
     PrometheusRegistry metrics = NodeMetrics.of(host, router, storage, directory);
     NodeMetrics.addSetAside(metrics, setAside);
     NodeMetrics.addBackups(metrics, backups);
-    StandbyMetrics.addTo(metrics, host.copies().work(), directory::map);
+    StandbyMetrics.addTo(metrics, host.suspicions().self(), host.copies().work(), directory::map);
     directory.every(SetAsideWatch.PERIOD_MILLIS, setAside::check);
     if (revocations != null) {
       GroupProbe probe = newScout();

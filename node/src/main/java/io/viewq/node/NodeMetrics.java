@@ -1,6 +1,7 @@
 package io.viewq.node;
 
 import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.filtering;
 import static java.util.stream.Collectors.groupingBy;
 
 import io.prometheus.metrics.core.metrics.CounterWithCallback;
@@ -29,6 +30,7 @@ import io.viewq.storage.log.SharedLog;
 import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
+import java.util.Map;
 import java.util.function.DoubleSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -63,11 +65,17 @@ final class NodeMetrics {
   private void addNode(Router router) {
     gauge("viewq_ready", "1 while /ready answers 200.", () -> flag(host.isReady()));
     gauge("viewq_stuck", "1 while a disk or thread makes no progress.", () -> flag(host.isStuck()));
-    gauge(
+    collect(
         "viewq_quarantined",
-        "Ready replicas here whose groups wait for 'viewq resume' after a recovery or a restore.",
+        "Ready replicas here, of that site's groups or of shared ones, that wait for 'viewq resume'.",
         () ->
-            host.groups().stream().filter(it -> it.status().ready() && it.isQuarantined()).count());
+            samplesOf(
+                host.groups().stream()
+                    .collect(
+                        groupingBy(
+                            this::siteOf,
+                            filtering(
+                                it -> it.status().ready() && it.isQuarantined(), counting())))));
     counter("viewq_passed_on_total", "Requests that sought another node.", router::passedOn);
   }
 
@@ -146,15 +154,35 @@ final class NodeMetrics {
         "The groups of each site of the cluster.",
         () -> {
           Topology map = directory.map();
-          return map
-              .dataGroups()
-              .mapToObj(map::siteOf)
-              .filter(site -> !site.isEmpty())
-              .collect(groupingBy(site -> site, counting()))
-              .entrySet()
-              .stream()
-              .map(it -> SiteSample.of(Labels.EMPTY, it.getKey(), it.getValue().doubleValue()));
+          return samplesOf(
+              map.dataGroups()
+                  .mapToObj(map::siteOf)
+                  .filter(site -> !site.isEmpty())
+                  .collect(groupingBy(site -> site, counting())));
         });
+    collect(
+        "viewq_site_place",
+        "Always 1. Nodes of the site 'place' have replicas of that site's groups.",
+        () -> {
+          Topology map = directory.map();
+          return map.dataGroups()
+              .filter(group -> !map.siteOf(group).isEmpty())
+              .boxed()
+              .flatMap(group -> placesOf(map, group))
+              .distinct()
+              .map(it -> SiteSample.of(it, "", 1));
+        });
+  }
+
+  private static Stream<Labels> placesOf(Topology map, int group) {
+    return map.replicasOf(group).stream()
+        .map(node -> map.find(node).map(Member::site).orElse(""))
+        .map(place -> Labels.of("site", map.siteOf(group), "place", place));
+  }
+
+  private static Stream<GaugeDataPointSnapshot> samplesOf(Map<String, Long> bySite) {
+    return bySite.entrySet().stream()
+        .map(it -> SiteSample.of(Labels.EMPTY, it.getKey(), it.getValue().doubleValue()));
   }
 
   private void addLevels(Program program) {
@@ -316,9 +344,13 @@ final class NodeMetrics {
   }
 
   private GaugeDataPointSnapshot sample(HostedGroup group, Labels labels, double value) {
+    return SiteSample.of(
+        labels.add("group", Integer.toString(group.number())), siteOf(group), value);
+  }
+
+  private String siteOf(HostedGroup group) {
     Topology map = directory.map();
-    String site = group.number() == map.directory() ? "" : map.siteOf(group.number());
-    return SiteSample.of(labels.add("group", Integer.toString(group.number())), site, value);
+    return group.number() == map.directory() ? "" : map.siteOf(group.number());
   }
 
   private void collect(String name, String help, Supplier<Stream<GaugeDataPointSnapshot>> samples) {

@@ -2,16 +2,22 @@ package io.viewq.node;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toMap;
+import static java.util.stream.Collectors.toSet;
 
 import io.prometheus.metrics.core.metrics.CounterWithCallback;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.viewq.api.backend.CopyState;
 import io.viewq.cluster.topology.Fences;
+import io.viewq.cluster.topology.Site;
+import io.viewq.cluster.topology.Standby;
 import io.viewq.cluster.topology.Standbys;
 import io.viewq.cluster.topology.Topology;
+import io.viewq.group.NodeId;
 import io.viewq.node.standby.StandbyWork;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BinaryOperator;
 import java.util.function.Supplier;
 import java.util.function.ToDoubleFunction;
@@ -20,17 +26,19 @@ import java.util.function.ToDoubleFunction;
 final class StandbyMetrics {
   private StandbyMetrics() {}
 
-  static void addTo(PrometheusRegistry registry, StandbyWork work, Supplier<Topology> maps) {
-    bySite(
-        registry,
-        "viewq_standby_keepers",
-        "The nodes that are to keep copies of that site's groups, by the cluster's map.",
-        () ->
-            Standbys.sitesOf(maps.get()).stream()
-                .collect(
-                    toMap(
-                        it -> it.name(),
-                        it -> (double) requireNonNull(it.standby()).nodes().size())));
+  static void addTo(PrometheusRegistry registry, NodeId self, StandbyWork work, Supplier<Topology> maps) {
+    GaugeWithCallback.builder()
+        .name("viewq_standby_keepers")
+        .help("The nodes of 'place' that are to keep copies of that site's groups, by the map.")
+        .labelNames("site", "place")
+        .callback(
+            sample -> {
+              for (Site site : Standbys.sitesOf(maps.get())) {
+                Standby standby = requireNonNull(site.standby());
+                sample.call(standby.nodes().size(), site.name(), standby.host());
+              }
+            })
+        .register(registry);
     bySite(
         registry,
         "viewq_standby_lag_seconds",
@@ -44,12 +52,12 @@ final class StandbyMetrics {
         registry,
         "viewq_standby_missing_groups",
         "That site's groups of which this node has no whole copy yet.",
-        () -> over(work, copy -> copy.isWhole() ? 0 : 1, Double::sum));
+        () -> missing(maps.get(), self, work.copies()));
     bySite(
         registry,
         "viewq_standby_stopped_groups",
         "This node's copies of that site that cannot get on. 'viewq status' says why.",
-        () -> over(work, copy -> copy.obstacle().isEmpty() ? 0 : 1, Double::sum));
+        () -> over(work, copy -> copy.obstacle().isEmpty() || isOldData(copy) ? 0 : 1, Double::sum));
     bySite(
         registry,
         "viewq_unfenced",
@@ -69,6 +77,30 @@ final class StandbyMetrics {
         .help("What spool/ holds for a standby that is behind.")
         .callback(sample -> sample.call((double) work.spoolBytes()))
         .register(registry);
+  }
+
+  /** Goes by the map, since a group that the node has not even begun to copy is missing too. */
+  private static Map<String, Double> missing(Topology map, NodeId self, List<CopyState> copies) {
+    Set<Integer> whole =
+        copies.stream()
+            .filter(it -> it.isWhole() && !isOldData(it))
+            .map(CopyState::group)
+            .collect(toSet());
+    return Standbys.sitesOf(map).stream()
+        .filter(site -> requireNonNull(site.standby()).keepers().contains(self))
+        .collect(
+            toMap(
+                Site::name,
+                site ->
+                    (double)
+                        Standbys.groupsOf(map, site.name()).stream()
+                            .filter(it -> !whole.contains(it))
+                            .filter(it -> !map.group(it).assignment().names(self))
+                            .count()));
+  }
+
+  private static boolean isOldData(CopyState copy) {
+    return copy.obstacle().equals(CopyState.KEPT);
   }
 
   private static Map<String, Double> unfenced(Topology map) {

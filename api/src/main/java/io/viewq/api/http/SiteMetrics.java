@@ -24,7 +24,7 @@ final class SiteMetrics {
   private static boolean isOfNodesOrGroups(MetricSnapshot metric) {
     String name = metric.getMetadata().getName();
     return name.equals("viewq_node_info")
-        || name.equals("viewq_site_groups")
+        || name.startsWith("viewq_site_")
         || (name.startsWith("viewq_group_") && !name.endsWith("_tasks"));
   }
 
