@@ -3,11 +3,11 @@
 import { guarded } from "./aim.js";
 import { ApiError, messageOf } from "./api.js";
 import { BulkWrite, MORE_HAVE_COME } from "./bulk-write.js";
-import { announce, confirm } from "./confirm.js";
+import { announce, confirm, watchDialog } from "./confirm.js";
 import { describeDependants, exceeds, findDependants } from "./dependants.js";
-import { byId, el, note, userText } from "./dom.js";
+import { el, note } from "./dom.js";
 import { counted, number } from "./format.js";
-import { pausedQueuesOf } from "./release.js";
+import { stopNotesOf } from "./stopped-queues.js";
 import { planTakeBack } from "./take-back.js";
 import { nameOf, readCounts } from "./task-set.js";
 
@@ -81,8 +81,7 @@ export function bulkButtons(bearer, set, counts) {
 
 /** @param {Action} action @param {TaskSet} set @param {Outcome} [failure] */
 async function ask(action, set, failure, reason = "") {
-  const dialog = /** @type {HTMLDialogElement} */ (byId("dialog"));
-  const shown = dialog.firstChild;
+  const hasOpenedAnother = watchDialog();
   /** @type {Counts} */
   let counts;
   /** @type {Plan} */
@@ -94,8 +93,8 @@ async function ask(action, set, failure, reason = "") {
     announce(nameOf(set), unread(error));
     return;
   }
-  if (dialog.firstChild !== shown) {
-    return; // The user has opened another meanwhile.
+  if (hasOpenedAnother()) {
+    return;
   }
   const countAgain = () =>
     readCounts(set)
@@ -138,20 +137,22 @@ async function planRecall(set, counts, isRepeated) {
   return {
     size: unheld(counts) + held(counts),
     consequences: [
-      el(
-        "p",
-        {},
-        el("b", {}, `${counted(unheld(counts), "task")} will be cancelled.`),
-        " That cannot be undone.",
-      ),
+      unheld(counts) > 0 &&
+        el(
+          "p",
+          {},
+          el("b", {}, `${counted(unheld(counts), "task")} will be cancelled.`),
+          " That cannot be undone.",
+        ),
       held(counts) > 0 &&
         el(
           "p",
           {},
-          `Devices hold ${counted(held(counts), "more task")}. They are asked to stop, and may still finish.`,
+          `Devices hold ${counted(held(counts), unheld(counts) > 0 ? "more task" : "task")}. They are asked to stop, and may still finish.`,
         ),
       others && el("p", {}, el("b", {}, others)),
-      isOpenEnded && el("p", {}, "Any that are added meanwhile are cancelled too."),
+      isOpenEnded && el("p", {}, "Any that are added meanwhile are treated alike."),
+      note("quiet", "A cancelled task that names a queue for its reply sends one."),
     ],
     reachesFurther: async (now) => {
       latest = await dependantsAt(now);
@@ -180,7 +181,7 @@ function planRedrive(set, counts) {
         el("b", {}, `${counted(counts.dead, "dead task")} will become ready again,`),
         " with attempts reset.",
       ),
-      pauseNote(set, counts),
+      ...stopNotesOf(set, counts),
     ],
     write: (reason, check) =>
       write.finish(
@@ -190,22 +191,4 @@ function planRedrive(set, counts) {
         check,
       ),
   };
-}
-
-/** @param {TaskSet} set @param {Counts} counts */
-function pauseNote({ zone, kind }, { paused }) {
-  if (kind === "queue") {
-    return (
-      paused && note("problem", "The queue is paused, so no device gets them until it is resumed.")
-    );
-  }
-  const queues = pausedQueuesOf(zone);
-  return (
-    queues.length > 0 &&
-    note(
-      "problem",
-      "No device gets those that are in a paused queue:",
-      ...queues.flatMap((name) => [" ", userText(name)]),
-    )
-  );
 }

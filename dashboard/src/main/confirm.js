@@ -27,6 +27,21 @@ export function afterEachWrite(refresh) {
   refreshes.push(refresh);
 }
 
+// A dialog is about what the page showed, so Back must not leave it over something else.
+addEventListener("hashchange", () => {
+  const dialog = /** @type {HTMLDialogElement} */ (byId("dialog"));
+  if (dialog.open) {
+    dialog.dispatchEvent(new Event("cancel"));
+  }
+  dialog.replaceChildren(el("span"));
+});
+
+/** Returns a function that tells whether the user has since turned to another dialog or view. */
+export function watchDialog() {
+  const shown = byId("dialog").firstChild;
+  return () => byId("dialog").firstChild !== shown;
+}
+
 /** @param {Question} question */
 export function confirm(question) {
   const { subject, button, askAgain } = question;

@@ -1,14 +1,20 @@
-// Finds the tasks that are cancelled along with others, because they wait for one of those.
+// Finds what a cancellation does to the tasks that wait: most are cancelled too, but some start.
 
 import { get, zonePath } from "./api.js";
 import { counted } from "./format.js";
 
 /**
- * @typedef {object} Dependants
+ * @typedef {object} Reach the tasks that meet one fate
  * @property {Set<string>} certain their ids
- * @property {Set<string>} possible those that wait only for tasks which may still be completed
- * @property {number} candidates the zone's other blocked tasks, or Infinity if that is not known
- * @property {boolean} isExact if not, the sets are empty, and any of the candidates may be one
+ * @property {Set<string>} possible those that depend on tasks which may still be completed
+ * @property {number} most a bound on both together, or Infinity if none is known
+ */
+
+/**
+ * @typedef {object} Dependants
+ * @property {Reach} cancelled
+ * @property {Reach} started those with `on_cancelled: "continue"` that then wait for nothing
+ * @property {boolean} isExact if not, the sets are empty, and only the bounds are known
  */
 
 /**
@@ -20,80 +26,112 @@ import { counted } from "./format.js";
  */
 
 const MOST_FOLLOWED = 2_000;
+const MOST_LISTED = 20_000;
 /** A recall may be urgent, so on a slow link its dialog makes do with a bound. */
 const PATIENCE_MS = 3_000;
 const READS_AT_ONCE = 4;
+
+/** @type {Dependants} */
+export const NONE = { ...bounded(0, 0), isExact: true };
 
 /**
  * It never rejects, since no count may stand in a recall's way.
  * @param {Cancellation} cancellation @returns {Promise<Dependants>}
  */
 export async function findDependants(cancellation) {
+  const { zone, covers, blocked } = cancellation;
   const signal = AbortSignal.timeout(PATIENCE_MS);
-  let candidates = Number.POSITIVE_INFINITY;
+  let known = bounded(Number.POSITIVE_INFINITY, Number.POSITIVE_INFINITY);
   try {
     /** @type {{queues: Queue[]}} */
-    const { queues } = await get(zonePath(cancellation.zone, "queues"), {}, signal);
+    const { queues } = await get(zonePath(zone, "queues"), {}, signal);
     const all = queues.reduce((sum, queue) => sum + (queue.blocked ?? 0), 0);
-    candidates = Math.max(0, all - cancellation.blocked);
-    if (candidates === 0) {
+    if (all <= blocked) {
       return NONE;
     }
-    if (all <= MOST_FOLLOWED) {
-      return { ...(await follow(cancellation, queues, signal)), candidates, isExact: true };
+    known = bounded(all - blocked, all - blocked);
+    if (all <= MOST_LISTED) {
+      const tasks = await readBlocked(zone, queues, signal);
+      const others = [...tasks.values()].filter((task) => !covers(task));
+      const continuing = others.filter(continues).length;
+      known = bounded(others.length - continuing, continuing);
+      return all <= MOST_FOLLOWED ? await follow(cancellation, tasks, others, signal) : known;
     }
   } catch {
     // The bound is still true.
   }
-  return { ...NONE, candidates, isExact: false };
+  return known;
 }
 
-/** @type {Dependants} */
-export const NONE = { certain: new Set(), possible: new Set(), candidates: 0, isExact: true };
+/** @param {string} zone @param {Task[]} held those that are sure to be cancelled */
+export async function findDependantsOf(zone, held) {
+  const ids = new Set(held.map(({ id }) => id));
+  return ids.size === 0
+    ? NONE
+    : findDependants({ zone, covers: ({ id }) => ids.has(id), isCertain: () => true, blocked: 0 });
+}
 
 /**
- * Whether a task would now be cancelled that the user was not told of, or only as a possibility.
+ * Whether a task would now be cancelled or started that the user was not told of, or only as a
+ * possibility.
  * @param {Dependants} now @param {Dependants} shown
  */
 export function exceeds(now, shown) {
-  if (!shown.isExact) {
-    return (now.isExact ? now.certain.size + now.possible.size : now.candidates) > shown.candidates;
-  }
-  return (
-    !now.isExact ||
-    [...now.certain].some((id) => !shown.certain.has(id)) ||
-    [...now.possible].some((id) => !shown.certain.has(id) && !shown.possible.has(id))
-  );
+  const exceedsIn = (/** @type {Reach} */ present, /** @type {Reach} */ told) =>
+    shown.isExact
+      ? !now.isExact ||
+        [...present.certain].some((id) => !told.certain.has(id)) ||
+        [...present.possible].some((id) => !told.certain.has(id) && !told.possible.has(id))
+      : present.most > told.most;
+  return exceedsIn(now.cancelled, shown.cancelled) || exceedsIn(now.started, shown.started);
 }
 
 /**
  * Returns nothing if there are none.
  * @param {string} action begins the sentence @param {Dependants} dependants
  */
-export function describeDependants(action, { certain, possible, candidates, isExact }) {
+export function describeDependants(action, { cancelled, started, isExact }) {
   const others = (/** @type {number} */ count) => counted(count, "other task");
-  if (!isExact) {
-    const bound = Number.isFinite(candidates)
-      ? `up to ${others(candidates)}`
-      : "they could not be counted";
-    return `${action} also cancels all that wait for its tasks: ${bound}.`;
-  }
-  return [
-    certain.size > 0 && `${action} also cancels ${others(certain.size)} waiting for its own.`,
-    possible.size > 0 &&
-      `If the holders stop, it also cancels ${others(possible.size)} waiting for theirs.`,
-  ]
-    .filter(Boolean)
-    .join(" ");
+  const bound = (/** @type {Reach} */ { most }) =>
+    Number.isFinite(most) ? `up to ${others(most)}` : "they could not be counted";
+  const sentences = isExact
+    ? [
+        cancelled.certain.size > 0 &&
+          `${action} also cancels ${others(cancelled.certain.size)} waiting for its own.`,
+        cancelled.possible.size > 0 &&
+          `If the holders stop, it also cancels ${others(cancelled.possible.size)} waiting for theirs.`,
+        started.certain.size > 0 &&
+          `${action} STARTS ${others(started.certain.size)} set to continue, which devices can then be given.`,
+        started.possible.size > 0 &&
+          `Once the holders stop or finish, ${others(started.possible.size)} set to continue can START.`,
+      ]
+    : [
+        cancelled.most > 0 &&
+          `${action} also cancels those that wait for its tasks: ${bound(cancelled)}.`,
+        started.most > 0 &&
+          `${action} STARTS waiting tasks that are set to continue, which devices can then be given: ${bound(started)}.`,
+      ];
+  return sentences.filter(Boolean).join(" ");
 }
 
-/** @param {Cancellation} cancellation @param {Queue[]} queues @param {AbortSignal} signal */
-async function follow({ zone, covers, isCertain }, queues, signal) {
-  const tasks = await readBlocked(zone, queues, signal);
-  const waiters = waitersById(
-    [...tasks.values()].filter((task) => !covers(task) && task.on_cancelled !== "continue"),
-  );
-  const unread = [...waiters.keys()].filter((id) => !tasks.has(id));
+/** @param {number} cancelled @param {number} started @returns {Dependants} */
+function bounded(cancelled, started) {
+  const upTo = (/** @type {number} */ most) => ({ certain: new Set(), possible: new Set(), most });
+  return { cancelled: upTo(cancelled), started: upTo(started), isExact: false };
+}
+
+/** @param {Task} task */
+function continues(task) {
+  return task.on_cancelled === "continue";
+}
+
+/**
+ * @param {Cancellation} cancellation @param {Map<string, Task>} tasks the blocked ones, to add to
+ * @param {Task[]} others those of them that it does not cover @param {AbortSignal} signal
+ * @returns {Promise<Dependants>}
+ */
+async function follow({ zone, covers, isCertain }, tasks, others, signal) {
+  const unread = [...waitersById(others).keys()].filter((id) => !tasks.has(id));
   const readOn = async () => {
     for (let id = unread.pop(); id !== undefined; id = unread.pop()) {
       /** @type {Task} */
@@ -105,9 +143,36 @@ async function follow({ zone, covers, isCertain }, queues, signal) {
   const covered = [...tasks.values()].filter(
     (task) => covers(task) && task.finished_at === undefined,
   );
-  const certain = behind(covered.filter(isCertain), waiters);
-  const possible = [...behind(covered, waiters)].filter((id) => !certain.has(id));
-  return { certain, possible: new Set(possible) };
+  const sure = outcomeOf(covered.filter(isCertain), others);
+  const atMost = outcomeOf(covered, others);
+  return {
+    cancelled: reachOf(sure.cancelled, atMost.cancelled),
+    started: reachOf(sure.started, atMost.started),
+    isExact: true,
+  };
+}
+
+/** @param {Task[]} first those that are cancelled @param {Task[]} blocked */
+function outcomeOf(first, blocked) {
+  const waiters = waitersById(blocked.filter((task) => !continues(task)));
+  const ended = new Set(first.map(({ id }) => id));
+  for (const id of ended) {
+    for (const waiter of waiters.get(id) ?? []) {
+      ended.add(waiter);
+    }
+  }
+  const started = blocked
+    .filter(continues)
+    .filter(({ waiting_for = [] }) => waiting_for.some((id) => ended.has(id)))
+    .filter(({ waiting_for = [] }) => waiting_for.every((id) => ended.has(id)));
+  return { cancelled: [...ended].slice(first.length), started: started.map(({ id }) => id) };
+}
+
+/** @param {string[]} sure @param {string[]} atMost @returns {Reach} */
+function reachOf(sure, atMost) {
+  const certain = new Set(sure);
+  const possible = new Set(atMost.filter((id) => !certain.has(id)));
+  return { certain, possible, most: certain.size + possible.size };
 }
 
 /** @param {string} zone @param {Queue[]} queues @param {AbortSignal} signal */
@@ -139,15 +204,4 @@ function waitersById(blocked) {
     }
   }
   return waiters;
-}
-
-/** @param {Task[]} first @param {Map<string, Set<string>>} waiters */
-function behind(first, waiters) {
-  const reached = new Set(first.map(({ id }) => id));
-  for (const id of reached) {
-    for (const waiter of waiters.get(id) ?? []) {
-      reached.add(waiter);
-    }
-  }
-  return new Set([...reached].slice(first.length));
 }

@@ -1,7 +1,7 @@
 // The tiles that say whether any work needs a supervisor. Each leads to its list.
 
 import { byId, el, inputById, show } from "./dom.js";
-import { number, oldestWait } from "./format.js";
+import { duration, number } from "./format.js";
 
 /** @param {Queue[]} queues @param {string} caveat why the figures may be wrong, if they may */
 export function showGlance(queues, caveat) {
@@ -48,10 +48,8 @@ export function showGlance(queues, caveat) {
     ),
     {
       title: "Longest wait",
-      value: oldestWait(
-        longestMs,
-        queues.some((it) => it.oldest_ready_is_bound),
-      ),
+      // A tile has no room for "at least".
+      value: `${queues.some((it) => it.oldest_ready_is_bound) ? "≥ " : ""}${duration(longestMs)}`,
       tone: "",
       list: "queue-order",
       choice: "oldest_ready_ms",

@@ -15,7 +15,7 @@ export function conditionOfGroup(group) {
       : { tone: "", text: "not surveyed yet" };
   }
   if (group.quarantined) {
-    return { tone: "bad", text: "is quarantined" };
+    return { tone: "bad", text: "with quarantined zones" };
   }
   const degraded = group.can_lose === 0 ? "poor" : "fair";
   return {

@@ -116,7 +116,7 @@ function hasCode(error, code) {
 }
 
 /** @param {string} typed */
-function spellingsOf(typed) {
+export function spellingsOf(typed) {
   return [...new Set([typed, ...readingsOf(typed.trim() || typed)])];
 }
 

@@ -10,6 +10,7 @@ import { poll } from "./poll.js";
 import { enableProgress } from "./progress.js";
 import { showRates } from "./rates.js";
 import { enableRelease } from "./release.js";
+import { resumedPrefixes } from "./resumed.js";
 import { enableSearch } from "./search.js";
 import { isSignedOut, signIn } from "./sign-in.js";
 import { showStandbys } from "./standbys.js";
@@ -67,7 +68,9 @@ if (bearer.may.includes("search")) {
 async function refreshCluster() {
   try {
     const beganAtMs = Date.now();
-    showCluster(await get("v1/overview"));
+    /** @type {Overview} */
+    const overview = await get("v1/overview");
+    showCluster(overview, await resumedPrefixes(overview));
     seenAtMs = beganAtMs;
     noteReading("cluster-age", beganAtMs, CLUSTER_REST_MS);
     byId("board").classList.remove("stale");
@@ -85,11 +88,11 @@ async function refreshCluster() {
   return CLUSTER_REST_MS;
 }
 
-/** @param {Overview} overview */
-function showCluster(overview) {
+/** @param {Overview} overview @param {string[] | undefined} resumed */
+function showCluster(overview, resumed) {
   groupCount = overview.groups.length;
   fill(byId("origin"), `Cluster ${overview.cluster_id}, as seen from ${overview.node}`);
-  showVerdict(verdictOn(overview));
+  showVerdict(verdictOn(overview, resumed));
   showRates(overview);
   showNodes(overview);
   showGroups(overview.groups, overview.sites ?? []);

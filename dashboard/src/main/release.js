@@ -1,31 +1,23 @@
 // The Release buttons, and what their dialog says that a release will do.
 
 import { guarded } from "./aim.js";
-import { confirm } from "./confirm.js";
+import { MORE_HAVE_COME } from "./bulk-write.js";
+import { capacityNotes, readCapacities } from "./capacities.js";
+import { confirm, watchDialog } from "./confirm.js";
+import { describeDependants, exceeds, findDependantsOf } from "./dependants.js";
 import { el, note, userText } from "./dom.js";
 import { lockNames, locksOf } from "./locks.js";
 import { releaser } from "./releaser.js";
 import { keyOf } from "./steady-rows.js";
+import { stopNotes } from "./stopped-queues.js";
 
 const RELEASABLE = ["claimed", "overdue", "dead"];
 
 let isEnabled = false;
-/** @type {Queue[]} */
-let pausedQueues = [];
 
 /** Until this is called there are no buttons. */
 export function enableRelease() {
   isEnabled = true;
-}
-
-/** @param {Queue[]} queues */
-export function notePaused(queues) {
-  pausedQueues = queues.filter(({ paused }) => paused);
-}
-
-/** @param {string} zone */
-export function pausedQueuesOf(zone) {
-  return pausedQueues.filter((each) => each.zone === zone).map(({ queue }) => queue);
 }
 
 /** @param {Task} task */
@@ -38,34 +30,47 @@ export function releaseButton(task) {
 }
 
 /** @param {Task} task @param {import("./write-once.js").Outcome} [failure] */
-function ask(task, failure, reason = "") {
+async function ask(task, failure, reason = "") {
+  const hasOpenedAnother = watchDialog();
+  const readDependants = () => findDependantsOf(task.zone, task.cancel_requested ? [task] : []);
+  const [shown, capacities] = await Promise.all([readDependants(), readCapacities([task])]);
+  if (hasOpenedAnother()) {
+    return;
+  }
   const release = releaser(task);
+  const countAgain = async () =>
+    shown.isExact && exceeds(await readDependants(), shown) ? MORE_HAVE_COME : undefined;
   confirm({
     verb: "Release",
     subject: () => [userText(task.id), " in ", userText(task.zone)],
     consequences: [
-      ...consequences(task),
+      ...consequences(task, shown, capacities),
+      ...(task.cancel_requested ? [] : stopNotes(task.zone, (queue) => queue === task.queue)),
+      ...capacityNotes(capacities),
       task.reason && note("quiet", "Last given back because: ", userText(task.reason)),
     ],
     button: task.cancel_requested ? "Release and cancel" : "Release",
     progress: "Releasing",
-    write: (typed) => release(typed),
+    write: (typed) => release(typed, task.cancel_requested ? countAgain : undefined),
     reason,
     failure,
     askAgain: (refusal, typed) => ask({ ...task, cancel_requested: true }, refusal, typed),
   });
 }
 
-/** @param {Task} task */
-function consequences(task) {
-  const { zone, queue, state, holder, attempt, cancel_requested } = task;
-  const locks = locksOf(task).length;
-  const isPaused = pausedQueuesOf(zone).includes(queue);
-  const pause = isPaused && " Its queue is paused, so no device gets it until that is resumed.";
+/**
+ * @param {Task} task @param {import("./dependants.js").Dependants} dependants
+ * @param {import("./capacities.js").Capacities} capacities
+ */
+function consequences(task, dependants, { unusual, unread }) {
+  const { state, holder, attempt, cancel_requested } = task;
   if (holder === undefined) {
     const revival = `It was given up at attempt ${attempt}. It becomes ready again, with its attempts reset.`;
-    return [el("p", {}, revival, pause)];
+    return [el("p", {}, revival)];
   }
+  const locks = locksOf(task).length;
+  const others = describeDependants("That", dependants);
+  const freed = locks === 1 ? " becomes free at once." : " become free at once.";
   return [
     el(
       "p",
@@ -79,10 +84,13 @@ function consequences(task) {
           "p",
           {},
           el("b", {}, "The task will be cancelled,"),
-          " because that was requested. No device will be given it again, nor any task that waits for it.",
+          " because that was requested. No device will be given it again.",
         )
-      : el("p", {}, "The task becomes ready for another device.", pause),
-    locks === 1 && el("p", {}, "Its lock ", ...lockNames(task), " becomes free at once."),
-    locks > 1 && el("p", {}, "Its locks ", ...lockNames(task), " become free at once."),
+      : el("p", {}, "The task becomes ready again."),
+    others && el("p", {}, el("b", {}, others)),
+    locks > 0 &&
+      (unusual.length + unread === 0
+        ? el("p", {}, locks === 1 ? "Its lock " : "Its locks ", ...lockNames(task), freed)
+        : el("p", {}, "It lets go of ", ...lockNames(task), " at once.")),
   ];
 }

@@ -1,12 +1,13 @@
 // Shows the tasks that go by a name, and keeps them up to date until the search is closed.
 
 import { noteReading } from "./age.js";
+import { capacityNotes, MOST_LOCKS_READ, readCapacities } from "./capacities.js";
 import { afterEachWrite } from "./confirm.js";
 import { byId, el, fill, inputById, jsonText, note, show, userText } from "./dom.js";
 import { folded, number, printable } from "./format.js";
 import { followLinks, goTo, linkTo } from "./links.js";
-import { capacitiesOf } from "./locks.js";
-import { lookUp, withContents } from "./look-up.js";
+import { locksOf } from "./locks.js";
+import { lookUp, spellingsOf, withContents } from "./look-up.js";
 import { poll } from "./poll.js";
 import { arrange, forgetRows, keyOf } from "./steady-rows.js";
 import { withOld } from "./sweep.js";
@@ -26,6 +27,8 @@ const COLUMNS = [
 
 let current = new AbortController();
 let hurry = () => {};
+/** @type {string[]} */
+let zones = [];
 
 /** @param {Bearer} bearer */
 export function enableSearch(bearer) {
@@ -51,7 +54,7 @@ export function enableSearch(bearer) {
 
 /** @param {string[]} names may repeat */
 export function offerZones(names) {
-  const zones = [...new Set(names)].sort();
+  zones = [...new Set(names)].sort();
   show("zones", zones, () => zones.map((value) => el("option", { value })));
 }
 
@@ -72,7 +75,8 @@ function begin(bearer, name, zone) {
     const beganAtMs = Date.now();
     const findings = await lookUp(bearer, name, zone, abandoned);
     const restMs = restAfter(findings, Date.now() - beganAtMs);
-    const content = await contentOf(findings, zone, zone === bearer.site ? "" : bearer.zone_prefix);
+    const prefix = zone === bearer.site ? "" : bearer.zone_prefix;
+    const content = await contentOf(findings, name, zone, prefix);
     if (!abandoned.aborted) {
       known = withOld(content.rows, findings.gap ? known : [], keyOf).slice(0, MAX_ROWS);
       const rows = arrange("found-tasks", known);
@@ -99,18 +103,27 @@ function restAfter({ tasks, gap }, tookMs) {
 
 /**
  * A mistyped zone must hide nothing, so what other zones have is listed after what this one has.
- * @param {import("./look-up.js").Findings} findings @param {string} zone @param {string} prefix
+ * @param {import("./look-up.js").Findings} findings @param {string} name @param {string} zone
+ * @param {string} prefix
  */
-async function contentOf({ tasks, gap, none, limit }, zone, prefix) {
+async function contentOf({ tasks, gap, none, limit }, name, zone, prefix) {
   const wanted = folded(zone);
   const isHere = (/** @type {Task} */ task) => !wanted || folded(task.zone) === wanted;
   const elsewhere = tasks.filter((task) => !isHere(task));
   const isForbidden = wanted !== "" && !wanted.startsWith(folded(prefix));
-  const listed = [...tasks.filter(isHere), ...elsewhere].slice(0, MAX_ROWS);
-  const [rows, capacities] = await Promise.all([withContents(listed), capacitiesOf(listed)]);
+  const listed = [...holdersFirst(tasks.filter(isHere)), ...holdersFirst(elsewhere)].slice(
+    0,
+    MAX_ROWS,
+  );
+  const lockZones = isForbidden ? [] : zonesToAsk(zone);
+  const [rows, capacities] = await Promise.all([
+    withContents(listed),
+    readCapacities(listed, locksNamed(name, lockZones, tasks)),
+  ]);
   return {
     rows,
     capacities,
+    needsZone: !wanted && lockZones.length === 0,
     unlisted: Math.max(0, tasks.length - MAX_ROWS),
     elsewhere: elsewhere.length,
     gap: isForbidden ? `This token is only for zones whose names begin with '${prefix}'.` : gap,
@@ -119,18 +132,51 @@ async function contentOf({ tasks, gap, none, limit }, zone, prefix) {
   };
 }
 
+/** @param {Task[]} tasks */
+function holdersFirst(tasks) {
+  return tasks.toSorted((a, b) => Number(a.holder === undefined) - Number(b.holder === undefined));
+}
+
+/** A closed lock that no task names is found only by asking its zone. @param {string} typed */
+function zonesToAsk(typed) {
+  if (!folded(typed)) {
+    return zones.length <= MOST_LOCKS_READ / 2 ? zones : [];
+  }
+  const alike = zones.filter((zone) => folded(zone) === folded(typed));
+  return alike.length > 0 ? alike : spellingsOf(typed);
+}
+
+/** @param {string} name @param {string[]} asked zones @param {Task[]} found */
+function locksNamed(name, asked, found) {
+  return [
+    ...found.flatMap((task) =>
+      locksOf(task)
+        .filter((lock) => folded(lock) === folded(name))
+        .map((lock) => ({ zone: task.zone, lock })),
+    ),
+    ...asked.flatMap((zone) => spellingsOf(name).map((lock) => ({ zone, lock }))),
+  ];
+}
+
 /** @param {Awaited<ReturnType<typeof contentOf>>} content
  * @param {ReturnType<typeof arrange>} rows */
-function render({ rows: fresh, capacities, unlisted, elsewhere, gap, none, limit }, rows) {
+function render(content, rows) {
+  const { rows: fresh, capacities, needsZone, unlisted, elsewhere, gap, none, limit } = content;
   if (rows.length === 0) {
     return gap
       ? [note("problem", `Not known. ${printable(gap)}`)]
-      : [note("empty", none), limit && note("problem", limit)];
+      : [
+          ...capacityNotes(capacities),
+          note("empty", none),
+          needsZone &&
+            note("quiet", "To see whether a lock of this name is closed, name its zone."),
+          limit && note("problem", limit),
+        ];
   }
   return [
     gap && note("problem", `${fresh.length > 0 ? "Incomplete" : "Not known"}. ${printable(gap)}`),
     elsewhere > 0 && note("problem", `Found ${number(elsewhere)} outside the zone that you named.`),
-    ...capacities.map((words) => note("quiet", words)),
+    ...capacityNotes(capacities),
     limit && note("quiet", limit),
     taskTable(rows, gap !== "", COLUMNS),
     unlisted > 0 && note("quiet", `And ${number(unlisted)} more.`),

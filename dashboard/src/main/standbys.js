@@ -25,8 +25,7 @@ const COLUMNS = [
     title: "Site",
     cell: ({ site, serves_at, host }) => [
       el("b", {}, site),
-      ` at ${host}`,
-      serves_at === site ? "" : `, serving at ${serves_at}`,
+      serves_at === site ? ` at ${host}` : `, serving at ${serves_at}, with its standby at ${host}`,
     ],
   },
   { title: "State", cell: ({ state }) => badge(TONES[state], state) },

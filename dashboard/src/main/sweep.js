@@ -12,7 +12,7 @@ const MAX_OLD_ROWS = 5_000;
 
 /**
  * @template T
- * @param {"queues" | "tasks"} kind @param {Record<string, string>} query @param {number} most
+ * @param {"queues" | "tasks" | "quarantines"} kind @param {Record<string, string>} query @param {number} most
  * @param {AbortSignal} enough ends the list after the page that is being read
  * @returns {Promise<Swept<T>>}
  */

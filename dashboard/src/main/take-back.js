@@ -3,11 +3,13 @@
 
 import { get, zonePath } from "./api.js";
 import { MORE_HAVE_COME } from "./bulk-write.js";
-import { describeDependants, exceeds, findDependants, NONE } from "./dependants.js";
+import { capacityNotes, readCapacities } from "./capacities.js";
+import { describeDependants, exceeds, findDependantsOf } from "./dependants.js";
 import { badge, el, note, userText } from "./dom.js";
 import { counted, number } from "./format.js";
 import { releaser } from "./releaser.js";
 import { distinct } from "./steady-rows.js";
+import { stopNotesOf } from "./stopped-queues.js";
 import { sweep } from "./sweep.js";
 
 /** @typedef {import("./task-set.js").TaskSet} TaskSet */
@@ -25,7 +27,10 @@ export async function planTakeBack(set, counts, isRepeated) {
   const cancelling = overdue.filter((task) => task.cancel_requested);
   const tasks = [...cancelling, ...overdue.filter((task) => !task.cancel_requested)];
   const unlisted = counts.overdue - tasks.length;
-  const shown = await dependantsOf(set.zone, cancelling);
+  const [shown, capacities] = await Promise.all([
+    findDependantsOf(set.zone, cancelling),
+    readCapacities(tasks),
+  ]);
   const isOpenEnded = isRepeated && !shown.isExact;
   return {
     size: tasks.length,
@@ -47,18 +52,20 @@ export async function planTakeBack(set, counts, isRepeated) {
             {},
             `${counted(cancelling.length, "task")} will be cancelled, because that was requested. ${describeDependants("That", shown)}`.trim(),
           ),
-          isOpenEnded && " Any that are added meanwhile are cancelled too.",
+          isOpenEnded && " Any that are added meanwhile are treated alike.",
         ),
       el(
         "p",
         {},
         cancelling.length < tasks.length &&
-          `${cancelling.length > 0 ? "Each other" : "Each"} task becomes ready for another device. `,
-        "Their locks become free at once.",
+          `${cancelling.length > 0 ? "Each other" : "Each"} task becomes ready again. `,
+        "They let go of their locks at once.",
       ),
+      ...stopNotesOf(set, counts),
+      ...capacityNotes(capacities),
     ],
     reachesFurther: async () =>
-      !isOpenEnded && exceeds(await dependantsOf(set.zone, cancelling), shown),
+      !isOpenEnded && exceeds(await findDependantsOf(set.zone, cancelling), shown),
     write: releaserOfAll(tasks, cancelling.length, shown),
   };
 }
@@ -67,14 +74,6 @@ export async function planTakeBack(set, counts, isRepeated) {
 function lineOf({ holder, id, cancel_requested }) {
   const mark = cancel_requested ? [" ", badge("fair", "will be cancelled")] : [];
   return el("li", {}, userText(holder), " holds ", userText(id), ...mark);
-}
-
-/** @param {string} zone @param {Task[]} cancelling */
-async function dependantsOf(zone, cancelling) {
-  const ids = new Set(cancelling.map(({ id }) => id));
-  return ids.size === 0
-    ? NONE
-    : findDependants({ zone, covers: ({ id }) => ids.has(id), isCertain: () => true, blocked: 0 });
 }
 
 /** @param {TaskSet} set @returns {Promise<Task[]>} */
@@ -141,15 +140,19 @@ function releaserOfAll(tasks, cancelling, dependants) {
  * @param {import("./dependants.js").Dependants} dependants those of all that were to be cancelled
  */
 function summaryOf({ released, cancelled, changed }, cancelling, dependants) {
-  const most = dependants.isExact ? dependants.certain.size : dependants.candidates;
   const isExact = dependants.isExact && cancelled === cancelling;
-  const others = Number.isFinite(most)
-    ? `${isExact ? "" : "up to "}${counted(most, "other task")}`
-    : "all tasks";
+  const others = (/** @type {import("./dependants.js").Reach} */ { most }) =>
+    Number.isFinite(most)
+      ? `${isExact ? "" : "up to "}${counted(most, "other task")}`
+      : "all tasks";
+  const alongWith = `, with ${others(dependants.cancelled)} waiting for that`;
   return [
     `${counted(released, "overdue task")} released.`,
     cancelled > 0 &&
-      `${number(cancelled)} cancelled as requested${most > 0 ? `, with ${others} waiting for that` : ""}.`,
+      `${number(cancelled)} cancelled as requested${dependants.cancelled.most > 0 ? alongWith : ""}.`,
+    cancelled > 0 &&
+      dependants.started.most > 0 &&
+      `That started ${others(dependants.started)} set to continue.`,
     changed > 0 && `${number(changed)} had changed meanwhile, and stayed as they were.`,
   ]
     .filter(Boolean)

@@ -2,7 +2,7 @@ import { lastNodeTimeMs } from "./api.js";
 import { badge, el, moment, oldMark, table, userText } from "./dom.js";
 import { duration } from "./format.js";
 import { awaited, historyButton, TONES } from "./history.js";
-import { lockNames } from "./locks.js";
+import { lockNames, locksOf } from "./locks.js";
 import { releaseButton } from "./release.js";
 import { isGap } from "./steady-rows.js";
 import { setLink } from "./task-set.js";
@@ -10,7 +10,10 @@ import { setLink } from "./task-set.js";
 const TICK_MS = 1_000;
 
 /** @type {import("./dom.js").Column<Task>} */
-export const QUEUE_COLUMN = { title: "Queue", cell: ({ queue }) => userText(queue) };
+export const QUEUE_COLUMN = {
+  title: "Queue",
+  cell: ({ zone, queue }) => setLink({ zone, kind: "queue", name: queue }),
+};
 
 // The text changes in place, so that a row need not be drawn anew under a finger.
 setInterval(() => {
@@ -33,7 +36,10 @@ export function taskTable(rows, isPartial, extraColumns = []) {
     { title: "Zone", cell: ({ zone }) => userText(zone) },
     { title: "Task", cell: ({ id }) => userText(id) },
     { title: "Holder", cell: ({ holder }) => userText(holder) },
-    { title: "Lock", cell: (task) => el("span", {}, ...lockNames(task)) },
+    {
+      title: "Lock",
+      cell: (task) => locksOf(task).length > 0 && el("span", {}, ...lockNames(task)),
+    },
     {
       title: "Reason",
       cell: (task) =>

@@ -1,19 +1,21 @@
 // The one line that an operator reads first.
 
 import { el, show } from "./dom.js";
-import { counted, number } from "./format.js";
+import { counted, number, printable } from "./format.js";
 import { conditionOfGroup, conditionOfNode, RANK, siteOfGroup } from "./health.js";
 import { troublesOfStandbys } from "./standbys.js";
 
 /** @typedef {{tone: import("./dom.js").Tone, headline: string, detail: string, advice?: string}} Verdict */
 
 const MAX_NAMED = 5;
-const QUARANTINE_ADVICE =
-  "A recovery or restore may have lost claims and completions, so no device there is given a task. " +
-  "Stop the robots, check the floor against the held tasks, and then run viewq resume.";
 
-/** @param {Overview} overview @returns {Verdict} */
-export function verdictOn({ groups, directory, nodes, sites = [], standbys = [], unfenced = [] }) {
+/**
+ * @param {Overview} overview
+ * @param {string[] | undefined} resumed the prefixes of zones that have left a quarantine, if known
+ * @returns {Verdict}
+ */
+export function verdictOn(overview, resumed) {
+  const { groups, directory, nodes, sites = [], standbys = [], unfenced = [] } = overview;
   const ofNodes = troublesOf(nodes);
   const troubles = [
     ...unfenced.map((site) => `${site} is unfenced: its old nodes may still give out tasks.`),
@@ -37,15 +39,29 @@ export function verdictOn({ groups, directory, nodes, sites = [], standbys = [],
       ...troubles,
       ...doubt,
     ].join(" "),
-    advice: adviceOn(groups, nodes),
+    advice:
+      adviceOnOutage(groups, nodes) ??
+      (groups.some(({ quarantined }) => quarantined) ? adviceOnQuarantine(resumed) : undefined),
   };
 }
 
+/** Somebody may walk onto a floor on its word. @param {string[] | undefined} resumed */
+function adviceOnQuarantine(resumed) {
+  const working = resumed
+    ? `ROBOTS MAY BE MOVING in zones that have been resumed, whose names begin with ${listed(resumed.map(printable))}. `
+    : "ROBOTS MAY BE MOVING in any zone that has been resumed. ";
+  return (
+    (resumed?.length === 0 ? "" : working) +
+    "A recovery, restore or promotion may have lost claims and completions, so no device is given a task of a queue that is marked quarantined. " +
+    "Stop its robots, check the floor against the held tasks, and then run viewq resume."
+  );
+}
+
 /** Says what an outage means on the floor. @param {GroupHealth[]} groups @param {NodeHealth[]} nodes */
-function adviceOn(groups, nodes) {
+function adviceOnOutage(groups, nodes) {
   const waiting = groups.filter(({ state }) => state === "waiting");
   if (waiting.length === 0) {
-    return groups.some(({ quarantined }) => quarantined) ? QUARANTINE_ADVICE : undefined;
+    return undefined;
   }
   const needed = new Set(waiting.flatMap((group) => group.not_ready).map(({ node }) => node));
   const absent = nodes
@@ -123,7 +139,7 @@ function verdictOnGroups(groups) {
   }
   const quarantined = groups.filter((group) => group.quarantined).length;
   if (quarantined > 0) {
-    return { tone: "bad", headline: `${number(quarantined)} of ${all} quarantined` };
+    return { tone: "bad", headline: `Zones are quarantined in ${number(quarantined)} of ${all}` };
   }
   const serving = groups.filter((group) => group.state === "serving");
   const [weakest] = serving.toSorted((a, b) => a.can_lose - b.can_lose);

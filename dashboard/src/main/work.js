@@ -4,9 +4,9 @@ import { messageOf } from "./api.js";
 import { counted, number } from "./format.js";
 import { showGlance } from "./glance.js";
 import { showQueues } from "./queues.js";
-import { notePaused } from "./release.js";
 import { offerZones } from "./search.js";
 import { distinct, keyOf } from "./steady-rows.js";
+import { noteStopped } from "./stopped-queues.js";
 import { showStranded } from "./stranded.js";
 import { sweep, withOld } from "./sweep.js";
 import { keyOfQueue, noteDepths } from "./trends.js";
@@ -34,7 +34,7 @@ export async function refreshWork() {
     queues = withOld(counts.items, counts.unavailable > 0 ? queues : [], keyOfQueue);
     showQueues(queues, gapsIn([counts], "queues"));
     showGlance(queues, counts.isCut || counts.unavailable > 0 ? "incomplete" : "");
-    notePaused(queues);
+    noteStopped(queues);
     offerZones(queues.map(({ zone }) => zone));
     const sweeps = [
       await stranded("overdue", counts),

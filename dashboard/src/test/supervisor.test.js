@@ -224,7 +224,7 @@ test("the dialog says that a paused queue gives the task to nobody", async (t) =
 
   await openRelease(page, "order-p");
 
-  await sees(page, "dialog", "Its queue is paused");
+  await sees(page, "dialog", "No device is given a task of a paused queue: pick");
 });
 
 test("a task named .. is released", async (t) => {

@@ -35,6 +35,18 @@ function enqueue(zone, count, ...options) {
   cluster.run("enqueue", zone, "pick", ...Array(count).fill("0"), ...options);
 }
 
+/** Spares a command's start for each task. @param {Page} page @param {string} zone @param {object[]} tasks */
+async function enqueueAll(page, zone, tasks) {
+  /** @param {string} verb @param {string} key @param {object} data */
+  const post = async (verb, key, data) => {
+    const options = { headers: { "Idempotency-Key": key }, data, failOnStatusCode: true };
+    return (await page.request.post(`${cluster.url(1)}v1/zones/${zone}/${verb}`, options)).json();
+  };
+  const { session } = await post("sessions", crypto.randomUUID(), {});
+  const whole = tasks.map((task) => ({ payload: 0, ...task }));
+  await post("enqueue", `${session}:1`, { queue: "pick", tasks: whole });
+}
+
 /** @param {Page} page @param {string} name */
 function click(page, name) {
   return pressSteady(page.getByRole("button", { name }), "click");
@@ -70,13 +82,7 @@ test("a take-back says what it cancels, before and after", async (t) => {
   await sees(page, "dialog", /1 task will be cancelled.*also cancels 4 other tasks/);
   await photograph(page, "take-back-cancels");
   // The command line would refuse to add a task that will never be done.
-  /** @param {string} verb @param {string} key @param {object} data */
-  const post = async (verb, key, data) => {
-    const options = { headers: { "Idempotency-Key": key }, data, failOnStatusCode: true };
-    return (await page.request.post(`${cluster.url(1)}v1/zones/back/${verb}`, options)).json();
-  };
-  const { session } = await post("sessions", crypto.randomUUID(), {});
-  await post("enqueue", `${session}:1`, { queue: "pick", tasks: [{ payload: 0, after: ["b"] }] });
+  await enqueueAll(page, "back", [{ after: ["b"] }]);
   await press(page, "Release 3 tasks");
   await sees(page, "dialog", /also cancels 5 other tasks.*Nothing was changed/);
   await page.route("**/release", async (route) => {
@@ -147,6 +153,95 @@ test("a search finds tasks by any of their locks, and says that an aisle is clos
   await sees(page, "#found tbody", "pallet-y, aisle-y");
 });
 
+test("a search tells of a closed aisle that no task names, or that many locks precede", async (t) => {
+  enqueue("empty", 1);
+  cluster.run("configure", "empty", "--lock", "aisle-e", "--capacity", "0");
+  const page = await open(t);
+  for (const zone of ["busy-1", "busy-2"]) {
+    const tasks = Array.from({ length: 9 }, (_, at) => ({ locks: [`pallet-${at}`, "aisle-b"] }));
+    await enqueueAll(page, zone, tasks);
+    cluster.run("configure", zone, "--lock", "aisle-b", "--capacity", "0");
+  }
+
+  await find(page, "aisle-e", "empty");
+  await sees(page, "#found .problem", "The lock aisle-e in empty is closed");
+
+  await find(page, "aisle-b");
+  await sees(page, "#found .problem", "The lock aisle-b in busy-1 is closed");
+  await sees(page, "#found .problem", "The lock aisle-b in busy-2 is closed");
+  await page.locator("#found tbody a[href*='queue=pick']").first().click();
+  await sees(page, "#progress-name", "queue pick in busy-");
+});
+
+test("a release says that its task's aisle is closed, and Back closes its dialog", async (t) => {
+  cluster.strand("shut", "in-aisle", "robot-s", "aisle-s");
+  cluster.run("configure", "shut", "--lock", "aisle-s", "--capacity", "0");
+  const page = await open(t);
+  await find(page, "in-aisle");
+
+  await pressSteady(page.locator("#found").getByRole("button", { name: "Release" }), "click");
+
+  await sees(page, "dialog", "The lock aisle-s in shut is closed");
+  assert.doesNotMatch(await page.locator("dialog").innerText(), /free at once|another device/);
+  await page.goBack();
+  await page.locator("dialog").waitFor({ state: "hidden" });
+});
+
+test("a recall and a release say which tasks they start", async (t) => {
+  const page = await open(t, "#zone=onward&tag=W");
+  const goesOn = { on_cancelled: "continue" };
+  await enqueueAll(page, "onward", [
+    ...["held", "p1", "p2"].map((id) => ({ id, tag: "W" })),
+    { id: "other" },
+    ...["held", "p1", "p2"].map((pick) => ({ id: `pack-${pick}`, after: [pick], ...goesOn })),
+    { id: "label", after: ["p1"] },
+    { id: "ship", after: ["label"], ...goesOn },
+    { id: "stays", after: ["p1", "other"], ...goesOn },
+  ]);
+  cluster.run("claim", "onward", "--task", "held", "--worker", "robot-o");
+  const ready = () => cluster.run("queues", "onward", "pick").ready;
+  await sees(page, "#progress-counts", "1 claimed");
+
+  await click(page, "Recall all");
+  await sees(page, "dialog", /cancels 1 other task.*STARTS 3 other tasks.*1 other task.*START/);
+  await press(page, "Recall 3 tasks");
+  await sees(page, "#notices", "2 tasks cancelled");
+  assert.equal(ready(), 1 + 3);
+
+  await click(page, "Recall all");
+  await sees(page, "dialog", /\?Devices hold 1 task/);
+  await press(page, "Close");
+  await find(page, "robot-o");
+  await pressSteady(page.locator("#found").getByRole("button", { name: "Release" }), "click");
+  await sees(page, "dialog", "That STARTS 1 other task");
+  await press(page, "Release and cancel");
+  await sees(page, "#notices", "taken from its holder and cancelled");
+  assert.equal(ready(), 1 + 3 + 1);
+});
+
+test("a recall of thousands does not say that it cancels the tasks that it starts", async (t) => {
+  const page = await open(t, "#zone=thousands&tag=W");
+  const picks = Array.from({ length: 800 }, (_, at) => at);
+  for (const part of ["a", "b", "c"]) {
+    const ids = picks.map((at) => part + at);
+    await enqueueAll(
+      page,
+      "thousands",
+      ids.map((id) => ({ id, tag: "W" })),
+    );
+    await enqueueAll(
+      page,
+      "thousands",
+      ids.map((id) => ({ after: [id], on_cancelled: "continue" })),
+    );
+  }
+
+  await click(page, "Recall all");
+
+  await sees(page, "dialog", /STARTS waiting tasks.*up to 2,400 other tasks/);
+  assert.doesNotMatch(await page.locator("dialog").innerText(), /also cancels/);
+});
+
 test("on a phone, controls fit a finger and graphs their tiles", async (t) => {
   const page = await open(t, "", SMALL_PHONE);
   const tile = page.locator(".tile:has(svg)", { hasText: "99th" });
@@ -172,7 +267,7 @@ test("a tile clears its list's filter, and a paused queue says so", async (t) =>
   await sees(page, "#stranded tr", /deadpausedgone.*pick/);
   await sees(page, "#progress-counts", "No device is given its tasks");
   await click(page, "Redrive the dead");
-  await sees(page, "dialog", "The queue is paused");
+  await sees(page, "dialog", "No device is given a task of a paused queue: pick");
 });
 
 test("a link keeps the keyboard's focus while its list is drawn anew", async (t) => {
@@ -191,6 +286,7 @@ test("a link keeps the keyboard's focus while its list is drawn anew", async (t)
 
 test("a restored cluster says that it is quarantined, until it is resumed", async (t) => {
   enqueue("restored", 1);
+  cluster.strand("restored", "stuck");
   const restored = new Cluster(1, "--groups", "2", "--for-restore");
   t.after(() => restored.close());
   restored.restoreFrom(cluster);
@@ -198,10 +294,22 @@ test("a restored cluster says that it is quarantined, until it is resumed", asyn
   const page = await openTab(t, browser, restored.url(1));
   await page.goto(`${restored.url(1)}#zone=restored&queue=pick`);
 
-  await sees(page, "#verdict", /2 of 2 groups quarantined.*run viewq resume/);
+  await sees(
+    page,
+    "#verdict",
+    /quarantined in 2 of 2 groups.*ready\. ?A recovery.*run viewq resume/,
+  );
   await sees(page, "#queues tr", "restoredpick quarantined");
   await sees(page, "#progress-counts", "quarantined");
   await photograph(page, "quarantined");
+
+  await find(page, "stuck");
+  await pressSteady(page.locator("#found").getByRole("button", { name: "Release" }), "click");
+  await sees(page, "dialog", "The zone is quarantined, so no device is given a task");
+  await press(page, "Close");
+
+  restored.run("resume", "restored");
+  await sees(page, "#verdict", /ROBOTS MAY BE MOVING.*begin with restored\./);
 
   restored.run("resume");
   await sees(page, "#verdict", "All 2 groups serving");

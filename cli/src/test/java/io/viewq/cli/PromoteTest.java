@@ -64,7 +64,8 @@ class PromoteTest extends InProcessClusterScenario {
     assertFails("standby remove wh01 --force", ExitCode.REFUSED, "standby discard");
     assertThat(isQuarantined(3)).isTrue();
     assertThat(cluster.getWith("", 3, "/metrics").body())
-        .contains("viewq_quarantined{site=\"hq\"} 0", "viewq_site_place{place=\"hq\",site=\"wh01\"}")
+        .contains(
+            "viewq_quarantined{site=\"hq\"} 0", "viewq_site_place{place=\"hq\",site=\"wh01\"}")
         .containsPattern("viewq_quarantined\\{site=\"wh01\"} [12]");
 
     succeed(cluster.viewq("resume --site=wh01 --old-nodes-stopped"));

@@ -26,7 +26,8 @@ import java.util.function.ToDoubleFunction;
 final class StandbyMetrics {
   private StandbyMetrics() {}
 
-  static void addTo(PrometheusRegistry registry, NodeId self, StandbyWork work, Supplier<Topology> maps) {
+  static void addTo(
+      PrometheusRegistry registry, NodeId self, StandbyWork work, Supplier<Topology> maps) {
     GaugeWithCallback.builder()
         .name("viewq_standby_keepers")
         .help("The nodes of 'place' that are to keep copies of that site's groups, by the map.")
@@ -57,7 +58,8 @@ final class StandbyMetrics {
         registry,
         "viewq_standby_stopped_groups",
         "This node's copies of that site that cannot get on. 'viewq status' says why.",
-        () -> over(work, copy -> copy.obstacle().isEmpty() || isOldData(copy) ? 0 : 1, Double::sum));
+        () ->
+            over(work, copy -> copy.obstacle().isEmpty() || isOldData(copy) ? 0 : 1, Double::sum));
     bySite(
         registry,
         "viewq_unfenced",

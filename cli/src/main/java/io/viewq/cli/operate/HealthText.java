@@ -65,7 +65,7 @@ final class HealthText {
     List<Integer> quarantined = health.quarantined();
     if (!quarantined.isEmpty()) {
       out.printf(
-          "Quarantined since a recovery or a restore: %s %s. No task is given out there until 'viewq resume'.%n",
+          "Quarantined since a recovery, restore or promotion: %s %s. Each of their zones gives out no task until its 'viewq resume'. Robots may be moving in those that have had one; 'viewq queues ZONE' tells.%n",
           quarantined.size() == 1 ? "group" : "groups", Terminal.ranges(quarantined));
     }
     if (!health.sites().isEmpty() && !health.waiting().isEmpty()) {
