@@ -42,6 +42,14 @@ class BalancersTest(ScriptedTest):
         self.assert_in_doubt(self.nodes[0], dataclasses.replace(no_quorum, headers=DATE))
         self.assert_in_doubt(f"127.0.0.1:{self.start(handler=LowerCase)}", no_quorum)
 
+    def test_nor_behind_one_that_passes_it_on_byte_for_byte(self) -> None:
+        for discover, expected in (False, "outcome_unknown"), (True, "invalid_request"):
+            session = self.session_at(self.nodes[0], discover=discover)
+            self.play(refusal(503, "no_quorum"), refusal(400, "invalid_request"))
+            with self.assertRaises(viewq.ViewqError) as caught:
+                session.cancel("a")
+            self.assertEqual(caught.exception.code, expected)
+
     def test_a_connection_to_a_node_that_is_cut_off_is_given_up(self) -> None:
         self.assertEqual(self.cancel_behind(refusal(503, "no_quorum")), "ready")
 

@@ -68,7 +68,8 @@ class OutcomesTest(ScriptedTest):
 
     def failure_of(self, name: str, copies: str) -> viewq.ViewqError | None:
         self.play(OPENED)
-        zone = self.connect(timeout_s=1 if copies == "silent" else 30)
+        client = viewq.Client(self.nodes, timeout_s=1 if copies == "silent" else 30)
+        zone = self.enterContext(client).zone("z")
         call = calls(zone, zone.open_session("w"))[name]
         self.play(*map(step_of, copies.split()))
         try:

@@ -173,6 +173,7 @@ class RetriesTest(ScriptedTest):
                 self.assertGreater(len(seen), 1)
 
     def test_a_timeout_after_nothing_but_refusals_is_not_in_doubt(self) -> None:
+        self.session = self.session_at(*self.nodes, discover=True, timeout_s=3)
         self.play(refusal(507, "disk_full"))
 
         with self.assertRaises(viewq.NoAnswerError) as caught:

@@ -84,7 +84,7 @@ class Exchange:
         self._token_changes = 0
         self._odd_place: Place | None = None
         self._has_met_others = False
-        self._fate = Fate(request)
+        self._fate = Fate(request, is_behind_balancer=nodes.are_balancers)
         self._refusal: ViewqError | None = None
         self._deadline = math.inf
         self._trouble = "No node answered."

@@ -21,7 +21,8 @@ _TOO_LATE = ("operation_expired", "session_expired")
 class Fate:
     """What the ended copies of one call have shown."""
 
-    def __init__(self, request: Request) -> None:
+    def __init__(self, request: Request, *, is_behind_balancer: bool) -> None:
+        self._is_behind_balancer = is_behind_balancer
         self._operation_id = request.operation_id
         self._is_change = request.is_change
         self._is_sessionless = request.is_change and not (
@@ -33,7 +34,7 @@ class Fate:
 
     def note(self, copy: Attempt) -> None:
         """Takes a copy that has ended, or has been abandoned."""
-        self._may_be_applied |= self._is_change and copy.is_sent and not _is_ruled_out(copy)
+        self._may_be_applied |= self._is_change and copy.is_sent and not self._rules_out(copy)
         self._may_have_got_in |= self._is_change and self._may_hide_a_try(copy)
 
     def depends_on_other_copies(self, refusal: ViewqError) -> bool:
@@ -52,6 +53,18 @@ class Fate:
         if is_too_late or (is_in_doubt and code not in self._of_all_copies):
             return outcome_unknown(self._operation_id, failure)
         return failure
+
+    def _rules_out(self, copy: Attempt) -> bool:
+        """Anyone can blame the request. Only a node knows that it has turned a sound one away.
+
+        Even that is no proof behind a proxy, which may have tried the copy at another node before.
+        """
+        if (answer := copy.answer) is None:
+            return False
+        if answer.status not in TURNED_AWAY:
+            return 400 <= answer.status < 500
+        error, is_direct = answer.error, not (answer.is_proxied or self._is_behind_balancer)
+        return error is not None and error.code == TURNED_AWAY[answer.status] and is_direct
 
     def _may_hide_a_try(self, copy: Attempt) -> bool:
         """Whether it may be the refusal of a proxy's second try, after a first that got in.
@@ -97,16 +110,3 @@ def _doubt_about(operation_id: str) -> str:
     if operation_id:
         return f"Operation {operation_id} may have been applied."
     return "A session may have been opened, superseding the worker's last, or the tasks added."
-
-
-def _is_ruled_out(copy: Attempt) -> bool:
-    """Anyone can blame the request. Only a node knows that it has turned a sound one away.
-
-    Even that is no proof behind a proxy, which may have tried the copy at another node before.
-    """
-    if (answer := copy.answer) is None:
-        return False
-    if answer.status not in TURNED_AWAY:
-        return 400 <= answer.status < 500
-    error = answer.error
-    return error is not None and error.code == TURNED_AWAY[answer.status] and not answer.is_proxied

@@ -71,6 +71,7 @@ class Nodes:
         self._mean_s = 0.0
         self._deviation_s = 0.0
         self.is_behind_proxy = False
+        self.are_balancers = False  # By the settings. Not every proxy shows in its answers.
         self.promotions = Promotions("", NO_MAP)
         self.followed = NO_MAP  # The map of the last promotions under which a call was served.
         self._informed: dict[Place, MapVersion] = {}

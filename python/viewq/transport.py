@@ -33,6 +33,7 @@ class Transport:
         discover: bool,
     ) -> None:
         self._nodes = nodes
+        nodes.are_balancers = not discover
         self._credentials = credentials
         self._timeout_s = math.inf if timeout_s is None else timeout_s
         self._discovery = (
