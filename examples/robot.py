@@ -52,6 +52,11 @@ def main() -> None:
         zone = client.zone(arguments.zone)
         worker = viewq.Worker(zone, arguments.worker, arguments.queues, pick, on_completed=announce)
         signal.signal(signal.SIGTERM, lambda *_: worker.stop(grace_s=5))
+        # A handler's children of `fork` would inherit that, and ignore their `terminate()`.
+        if hasattr(os, "register_at_fork"):
+            os.register_at_fork(
+                after_in_child=lambda: signal.signal(signal.SIGTERM, signal.SIG_DFL)
+            )
         try:
             worker.run()
         except viewq.ViewqError as error:

@@ -1,18 +1,54 @@
 """What a signal handler, and a program that outlives a Ctrl-C, may do with a session."""
 
 import dataclasses
+import os
 import signal
+import subprocess
 import sys
 import threading
 import unittest.mock
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 from types import FrameType
 
 import viewq
 from scripted import OPENED, ScriptedTest, Step, at_each_line_of_shared_state, eventually, refusal
 
+# The example robot, with a handler that forks.
+ROBOT = """
+import multiprocessing, runpy, sys, threading, time, viewq
+
+def move():
+    moving.set()
+    time.sleep(20)
+
+def handle():
+    (child := processes.Process(target=move)).start()
+    moving.wait()
+    child.terminate()
+    child.join()
+    print(child.exitcode)
+
+def run(_):
+    (handler := threading.Thread(target=handle)).start()
+    handler.join()
+
+processes = multiprocessing.get_context("fork")
+moving, viewq.Worker.run = processes.Event(), run
+runpy.run_path(sys.argv.pop(1), run_name="__main__")
+"""
+
 
 class SignalsTest(ScriptedTest):
+    def test_a_child_of_the_example_robot_can_be_terminated(self) -> None:
+        robot = Path(__file__).resolve().parents[2] / "examples/robot.py"
+        command = [sys.executable, "-c", ROBOT, str(robot), "z", "w", "q"]
+        environment = os.environ | {"PYTHONPATH": os.pathsep.join(sys.path)}
+
+        printed = subprocess.check_output(command, env=environment, text=True)
+
+        self.assertEqual(printed.split()[-1], str(-signal.SIGTERM))
+
     def test_a_signal_handler_may_use_the_session_that_it_interrupts(self) -> None:
         def interrupt() -> None:
             eventually(lambda: seen)
