@@ -55,6 +55,9 @@ def start():
         depth = "2" if "nested" in way else "1"
         command = [sys.executable, "-c", WORKER, WORKER, depth]
         os.write(1, subprocess.Popen(command, stdout=subprocess.PIPE).stdout.readline())
+    elif way == "sudo":
+        command = ["bash", "-c", "ulimit -x unlimited; echo moving; read _"]
+        subprocess.Popen(command, env={}, start_new_session=True)
     elif way in ("subprocess", "earlier child"):
         subprocess.Popen(["/bin/sh", "-c", "echo moving; read _"], env={}, start_new_session=True)
     else:
@@ -62,7 +65,9 @@ def start():
         context.Process(target=move).start()
 
 if __name__ == "__main__":
-    resource.setrlimit(10, (resource.RLIM_INFINITY,) * 2)  # It has the test's own mark.
+    pathlib.Path("/proc/self/coredump_filter").write_text("0x33")  # It has the test's own flag,
+    resource.setrlimit(10, (resource.RLIM_INFINITY,) * 2)  # and its mark.
+    viewq.process_marks._FLAG = 0x100  # Or the command would hold up other tests' workers.
     viewq.device_lock.BOOT_ID = scratch / "boot"
     if way == "earlier forkserver":
         multiprocessing.get_context("forkserver").Process(target=int).start()
@@ -135,9 +140,10 @@ class DeviceLockTest(unittest.TestCase):
 
     def test_no_kind_of_child_may_be_left(self) -> None:
         (self.scratch / "boot").write_text("1")
+        self.enterContext(unittest.mock.patch("viewq.process_marks._FLAG", 0x100))
         (script := self.scratch / "program.py").write_text(PROGRAM)
         environment = os.environ | {"PYTHONPATH": os.pathsep.join(sys.path)}
-        ways = "daemon", "spawn", "forkserver", "subprocess", "worker", "nested worker"
+        ways = "daemon", "spawn", "forkserver", "subprocess", "sudo", "worker", "nested worker"
         earlier = "earlier forkserver", "earlier child", "earlier worker"
         for way in *ways, *earlier, "locked out fork":
             command = [sys.executable, str(script), str(self.scratch), way]
@@ -165,7 +171,7 @@ class DeviceLockTest(unittest.TestCase):
         self.assertEqual(proofs, [False, True])
 
     def test_another_container_is_known_to_be_empty_only_if_its_first_process_is_gone(self) -> None:
-        remains = [Remains(f"pid:[1] {number} 99 x") for number in (1, 7)]
+        remains = [Remains(f"pid:[1] {number} 99 0 x") for number in (1, 7)]
         self.assertEqual([it.are_gone() for it in remains], [True, False])
 
     def test_a_reboot_needs_the_same_serial(self) -> None:

@@ -2,6 +2,7 @@
 
 import math
 import threading
+import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
@@ -261,6 +262,33 @@ class WorkerTest(ScriptedTest):
         verbs = self.work(opened(overdue), Step(), EXPIRED, opened(leased))
 
         self.assertEqual(verbs[-3:], ["complete", "sessions", "extend"])
+
+    def test_after_a_restore_it_stands_until_a_spare_that_was_lost_must_have_halted(self) -> None:
+        short, reopened = TASK | {"lease_ms": 1_500}, threading.Event()
+        usual = {"sessions": OPENED, "claim": Step(body={"tasks": [short]}), "extend": Step()}
+        expired_at: list[float] = []
+        moved_at: list[float] = []
+
+        def answer(sent: Seen) -> Step:
+            if sent.verb == "sessions" and expired_at:
+                reopened.set()
+                return opened(short | {"token": 6, "resumed": 1})
+            if sent.verb == "extend" and sent.body["token"] == 5:
+                time.sleep(0.6)
+                expired_at.append(time.monotonic())
+                return EXPIRED
+            return usual.get(sent.verb, SUPERSEDED)
+
+        def move(job: viewq.Job) -> None:
+            reopened.wait(20)
+            eventually(lambda: job.stop_reason is None)
+            moved_at.append(time.monotonic())
+
+        self.enterContext(mock.patch.object(self.script, "next_step", answer))
+        worker = viewq.Worker(self.zone, "w", "q", move, lease_ms=1_500, heartbeat_s=0.1)
+        self.assertRaises(viewq.SessionEndedError, worker.run)
+
+        self.assertGreaterEqual(moved_at[0] - expired_at[0], 1.5)
 
     def test_a_reason_that_a_full_disk_refuses_is_cut_short(self) -> None:
         reasons = []

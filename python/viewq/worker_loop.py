@@ -66,6 +66,8 @@ class _Held(Tenure):
         self.asked_after_token = self.held_after_token = 0
         # Any other process that had the task. By the monotonic clock, which never jumps ahead.
         self.others_halt_by = -math.inf
+        self.leased_at = -math.inf
+        self.hidden_spare_halts_by = -math.inf  # By the same clock.
         self.most_passed_on_ms = math.inf  # Of that wait, by its renewals.
         self.alone_with: Claim | None = None  # As of when that was last shown.
         self.is_running = False
@@ -80,6 +82,25 @@ class _Held(Tenure):
     def wait_s(self) -> float:
         """Returns for how much longer another process may be moving for the task."""
         return max(0, self.others_halt_by - time.monotonic())
+
+    def note_expiry(self) -> None:
+        """A restore or recovery can hide that a spare has taken the worker's name, and is moving.
+
+        That waits out this lease, and begins only with a third of its own left. So it must have
+        been renewed over a third of a lease after this one, and before now.
+        """
+        lease_s = self.lease_ms / 1000
+        if self.hidden_spare_halts_by == -math.inf and clock.now() > self.leased_at + lease_s / 3:
+            self.hidden_spare_halts_by = time.monotonic() + lease_s
+        self.lapse()
+        self.renew_at = -math.inf
+
+    def take_listing(self, task: Claim) -> None:
+        """Only a new era changes the token of a task that stays held."""
+        if task.token != self.task.token and self.hidden_spare_halts_by > time.monotonic():
+            self.others_halt_by = max(self.others_halt_by, self.hidden_spare_halts_by)
+            LOG.info("Task %r waits %d ms for any lost session.", task.id, 1000 * self.wait_s())
+        self.task = task
 
     def clashes_with(self, other: "_Held") -> bool:
         """Two tasks with one lock either are both held, which its capacity may allow, or the
@@ -370,7 +391,9 @@ class WorkerLoop:
         if self._session is None:
             return  # The answer is older than the news that its session has expired.
         lease_s = held.lease_ms / 1000
-        held.sure_until = asked_at + (1 - HALTING_SHARE) * lease_s
+        held.leased_at, held.hidden_spare_halts_by = asked_at, -math.inf
+        if not (held.is_running and held.wait_s()):
+            held.sure_until = asked_at + (1 - HALTING_SHARE) * lease_s
         held.renew_at = min(asked_at + lease_s / 3, clock.now() + self._plan.heartbeat_s)
 
     def _report(
@@ -500,7 +523,7 @@ class WorkerLoop:
             held = unlisted.get(key(task))
             # Any other opening may be another process's, since a restore takes the count back.
             if held is not None and not (is_reopened and task.resumed > 1):
-                unlisted.pop(key(task)).task = task
+                unlisted.pop(key(task)).take_listing(task)
             elif is_reopened or task.token not in known:
                 # A report frees the task's locks, so it too waits for any other process to halt.
                 self._adopt(task, found.leases_ms[task.queue], held.outcome if held else None)
@@ -602,8 +625,7 @@ class WorkerLoop:
             self._session, self._opening_key = None, str(uuid.uuid4())
             # A recovery may have lost any claim, and its quarantine holds back the list of them.
             for held in self._held:
-                held.lapse()
-                held.renew_at = -math.inf
+                held.note_expiry()
 
     def _fail(self, failure: Exception) -> None:
         self.failure = self.failure or failure

@@ -27,6 +27,11 @@ final class HeldTask {
   /** By {@link LeaseClock#awake}, when any other process that had the task must have halted. */
   long othersHaltBy;
 
+  private long leasedAt = Long.MIN_VALUE;
+
+  /** By the same clock, or 0. */
+  private long hiddenSpareHaltsBy;
+
   /** The claim as of when this process was last shown to be alone with it. */
   @Nullable ClaimedTask aloneWith;
 
@@ -78,15 +83,42 @@ final class HeldTask {
   }
 
   /** A lease may have begun as early as it was asked for, however late the answer came. */
-  void noteLease(long askedAt, long nextHeartbeat) {
-    sureUntil = askedAt + (long) (SURE_SHARE * (double) leaseMillis);
+  void noteLease(long askedAt, long nextHeartbeat, long awake) {
+    leasedAt = askedAt;
+    hiddenSpareHaltsBy = 0;
+    if (!isRunning || awake >= othersHaltBy) {
+      sureUntil = askedAt + (long) (SURE_SHARE * (double) leaseMillis);
+    }
     renewAt = Math.min(askedAt + leaseMillis / 3, nextHeartbeat);
   }
 
-  /** Its handler must stop, until a renewal has succeeded. */
-  void lapse() {
+  /**
+   * Its session has expired, so its handler must stop until a renewal has succeeded.
+   *
+   * <p>A restore or recovery can hide that a spare has taken the worker's name, and is moving. That
+   * waits out this lease, and begins only with a third of its own left. So it must have been
+   * renewed over a third of a lease after this one, and before now.
+   */
+  void noteExpiry(long now, long awake) {
+    if (hiddenSpareHaltsBy == 0 && now > leasedAt + leaseMillis / 3) {
+      hiddenSpareHaltsBy = awake + leaseMillis;
+    }
     sureUntil = 0;
     renewAt = 0;
+  }
+
+  /** Only a new era changes the token of a task that stays held. */
+  void takeListing(ClaimedTask listed, long awake) {
+    if (listed.getToken() != task.getToken() && hiddenSpareHaltsBy > awake) {
+      othersHaltBy = Math.max(othersHaltBy, hiddenSpareHaltsBy);
+      Outcome.LOG.info(
+          "Task "
+              + task.getId()
+              + " waits "
+              + (othersHaltBy - awake)
+              + " ms for any lost session.");
+    }
+    task = listed;
   }
 
   /**

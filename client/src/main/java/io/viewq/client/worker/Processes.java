@@ -27,6 +27,10 @@ import java.util.regex.Pattern;
  *
  * <p>A child may run a worker too, and then needs two marks. Its own is the soft limit, and that of
  * the program which has started it is in the hard one. There is no place for a third.
+ *
+ * <p>{@code sudo}, {@code su} and the like may reset all limits. So a program also sets a
+ * <i>flag</i> that they leave alone, in its filter for core dumps. That has no room for a number,
+ * so a process which has the flag and no mark may be any program's that is older than itself.
  */
 final class Processes {
   static final Processes OF_THIS_SYSTEM = new Processes(Paths.get("/proc"), Processes::prlimit);
@@ -34,6 +38,11 @@ final class Processes {
   private static final String BOOT_ID = "sys/kernel/random/boot_id";
   private static final Pattern LIMITS = Pattern.compile("Max file locks +(\\S+) +(\\S+)");
   private static final String NO_MARK = "unlimited";
+  private static final int LOWEST_MARK = 1 << 29;
+  private static final String FILTER = "coredump_filter";
+  // Private pages of persistent memory are dumped, and shared ones are not. Nobody else wants that.
+  private static final int FLAG = 0x080;
+  private static final int FLAG_BITS = 0x180;
   private static final long MARKING_PATIENCE_SECONDS = 5;
 
   /** Of a search, while new processes keep appearing. */
@@ -84,7 +93,7 @@ final class Processes {
     String id = idIn(stat);
     String mark = markFor(stat);
     String former = limitsOf(id);
-    if (isOwn(mark, former)) {
+    if (isOwn(mark, former) && hasFlag(id)) {
       return;
     }
     for (int round = 0; round < MOST_ROUNDS && !former.isEmpty(); round++) {
@@ -98,12 +107,42 @@ final class Processes {
             throw new IOException("process " + process + " does not take this program's mark");
           }
         }
+        if (!hasFlag(process) && isRunning(readOf(process, "stat"))) {
+          areAllMarked = false;
+          setFlag(process);
+        }
       }
       if (areAllMarked) {
         return;
       }
     }
     throw new IOException("this program's processes do not take its mark");
+  }
+
+  private boolean hasFlag(String process) throws IOException {
+    return (filterOf(process) & FLAG_BITS) == FLAG;
+  }
+
+  private void setFlag(String process) throws IOException {
+    String flagged = "0x" + Integer.toHexString((filterOf(process) & ~FLAG_BITS) | FLAG);
+    try {
+      Files.write(proc.resolve(process).resolve(FILTER), flagged.getBytes(ISO_8859_1));
+    } catch (IOException e) {
+      // It may be ending. If not, the next round finds it without the flag.
+    }
+  }
+
+  private int filterOf(String process) throws IOException {
+    String filter = readOf(process, FILTER);
+    return filter.isEmpty() ? 0 : (int) parse(filter.replace("0x", ""), 16);
+  }
+
+  private static long parse(String number, int radix) throws IOException {
+    try {
+      return Long.parseLong(number, radix);
+    } catch (NumberFormatException e) {
+      throw new IOException(number + " is no number", e);
+    }
   }
 
   private static boolean isOwn(String mark, String limits) {
@@ -128,11 +167,7 @@ final class Processes {
 
   /** The hard limit must be the higher. */
   private static long asOuter(String mark) throws IOException {
-    try {
-      return Long.parseLong(mark) + (1 << 30);
-    } catch (NumberFormatException e) {
-      throw new IOException(mark + " is no mark", e);
-    }
+    return parse(mark, 10) + 2L * LOWEST_MARK;
   }
 
   /** Takes a result of {@link #self}. */
@@ -153,7 +188,7 @@ final class Processes {
     /** In doubt, they are not. */
     boolean areGone() {
       try {
-        areGone = areGone || (hasEnded() && !isAnyRunningWith(name[3]));
+        areGone = areGone || (hasEnded() && !isAnyLeft());
       } catch (IOException e) {
         // The next search may succeed.
       }
@@ -168,8 +203,8 @@ final class Processes {
       return !isRunning(stat) || !field(stat, START_TIME).equals(name[2]);
     }
 
-    private boolean isAnyRunningWith(String mark) throws IOException {
-      if (!survivor.isEmpty() && isRunningWith(mark, survivor)) {
+    private boolean isAnyLeft() throws IOException {
+      if (!survivor.isEmpty() && isLeft(survivor)) {
         return true;
       }
       Set<String> seen = new HashSet<>();
@@ -178,7 +213,7 @@ final class Processes {
         Set<String> unseen = all();
         unseen.removeAll(seen);
         for (String process : unseen) {
-          if (isRunningWith(mark, process)) {
+          if (isLeft(process)) {
             survivor = process;
             return true;
           }
@@ -189,6 +224,22 @@ final class Processes {
       }
       return true;
     }
+
+    private boolean isLeft(String process) throws IOException {
+      return isRunningWith(name[3], process) || hasLostItsMark(process, parse(name[2], 10));
+    }
+  }
+
+  private boolean hasLostItsMark(String process, long earliestStart) throws IOException {
+    if (!hasFlag(process)) {
+      return false;
+    }
+    String soft = limitsOf(process).split(":", -1)[0];
+    String stat = readOf(process, "stat");
+    return !soft.isEmpty()
+        && (soft.equals(NO_MARK) || parse(soft, 10) / LOWEST_MARK != 1)
+        && isRunning(stat)
+        && parse(field(stat, START_TIME), 10) >= earliestStart;
   }
 
   private boolean isRunningWith(String mark, String process) throws IOException {
@@ -232,7 +283,7 @@ final class Processes {
   /** It fits a 32-bit kernel's limits. */
   private static String markFor(String stat) throws IOException {
     long start = Long.parseLong(field(stat, START_TIME));
-    return Long.toString((1 << 29) | ((start % 128) << 22) | Long.parseLong(idIn(stat)));
+    return Long.toString(LOWEST_MARK | ((start % 128) << 22) | Long.parseLong(idIn(stat)));
   }
 
   private String limitsOf(String process) throws IOException {

@@ -405,7 +405,7 @@ final class WorkerLoop {
   private void noteLease(HeldTask task, long askedAt) {
     // Otherwise the answer is older than the news that its session has expired.
     if (session != null) {
-      task.noteLease(askedAt, clock.now() + plan.heartbeatMillis);
+      task.noteLease(askedAt, clock.now() + plan.heartbeatMillis, clock.awake());
     }
   }
 
@@ -516,7 +516,7 @@ final class WorkerLoop {
         // A report frees the task's locks, so it too waits for any other process to halt.
         listed.outcome = known.outcome != null ? known.outcome : listed.outcome;
       } else {
-        known.task = listed.task;
+        known.takeListing(listed.task, clock.awake());
       }
     }
     // Beyond the end of a cut list, renewals decide. Those of a new session cannot, since they
@@ -616,7 +616,7 @@ final class WorkerLoop {
         opening = plan.zone.reopen(session);
         session = null;
         // A recovery may have lost any claim, and its quarantine holds back the list of them.
-        held.forEach(HeldTask::lapse);
+        held.forEach(it -> it.noteExpiry(clock.now(), clock.awake()));
       }
     } else if (!(error instanceof CancellationException)) {
       fail(error);

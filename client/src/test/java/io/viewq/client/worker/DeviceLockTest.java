@@ -84,6 +84,7 @@ class DeviceLockTest {
     assertThat(proves("disk", "boot 1", "")).isTrue();
     write("7/stat", stat(7, "S", 200));
     mark("7", "unlimited");
+    write("7/coredump_filter", "00000033");
     assertThat(proves("disk", "boot 1", "")).as("another has its id").isTrue();
     Files.delete(scratch.resolve("proc/7/stat"));
     assertThat(proves("disk", "boot 1", "")).isTrue();
@@ -104,6 +105,23 @@ class DeviceLockTest {
 
     write("9/stat", stat(9, "Z", 150));
     assertThat(proves("disk", "boot 1", "")).isTrue();
+  }
+
+  @Test
+  void norWhileACommandIsLeftWhoseLimitsWereReset() throws IOException {
+    leaveNote("");
+    write("9/coredump_filter", Files.readString(scratch.resolve("proc/7/coredump_filter")));
+    write("9/stat", stat(9, "S", 150));
+    mark("9", "unlimited");
+    become(8, "pid:[1]");
+    Files.delete(scratch.resolve("proc/7/stat"));
+    assertThat(proves("disk", "boot 1", "")).isFalse();
+
+    write("9/stat", stat(9, "S", 50));
+    assertThat(proves("disk", "boot 1", "")).as("it is older than the program").isTrue();
+    write("9/stat", stat(9, "S", 150));
+    mark("9", String.valueOf((1 << 29) + 11));
+    assertThat(proves("disk", "boot 1", "")).as("it has another program's mark").isTrue();
   }
 
   @ParameterizedTest
@@ -144,12 +162,22 @@ class DeviceLockTest {
     Processes processes = Processes.OF_THIS_SYSTEM;
     processes.markSelf();
     ProcessBuilder detached =
-        new ProcessBuilder("setsid", "--fork", "env", "-i", "cat", "/proc/self/limits");
+        new ProcessBuilder(
+            "setsid",
+            "--fork",
+            "env",
+            "-i",
+            "cat",
+            "/proc/self/limits",
+            "/proc/self/coredump_filter");
 
     byte[] limits = detached.start().getInputStream().readAllBytes();
 
     String mark = processes.self().split(" ", -1)[3];
-    assertThat(limits).asString().containsPattern("Max file locks +" + mark + " ");
+    assertThat(limits)
+        .asString()
+        .containsPattern("Max file locks +" + mark + " ")
+        .containsPattern("[02468ace][89a-f].\n$");
     assertThat(processes.remainsOf(processes.self()).areGone()).isFalse();
   }
 
@@ -235,6 +263,7 @@ class DeviceLockTest {
     write("self/stat", stat(id, "S", 100));
     write(id + "/stat", stat(id, "S", 100));
     mark(String.valueOf(id), "unlimited");
+    write(id + "/coredump_filter", "00000033");
     Path link = Files.createDirectories(scratch.resolve("proc/self/ns")).resolve("pid");
     Files.deleteIfExists(link);
     Files.createSymbolicLink(link, Path.of(namespace));

@@ -26,7 +26,7 @@ class JobTest {
     AtomicLong slept = new AtomicLong();
     LeaseClock clock = new LeaseClock(slept::get);
     HeldTask held = new HeldTask(ClaimedTask.getDefaultInstance(), 600_000);
-    held.noteLease(clock.now(), LeaseClock.NEVER);
+    held.noteLease(clock.now(), LeaseClock.NEVER, 0);
     Job job = new Job(held, clock);
     assertThat(job.stopReason()).isEmpty();
 
