@@ -12,6 +12,9 @@ import java.util.function.Supplier;
 public interface RelayLinks {
   /** One end of a link. Frames arrive once and in order, until the link closes. */
   interface End {
+    /** Returns the node at the other end. */
+    NodeId peer();
+
     /** Sends the two parts as one frame, unless the link has closed. */
     void send(ByteBuffer head, byte[] body);
 

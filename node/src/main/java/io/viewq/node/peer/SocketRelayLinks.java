@@ -61,6 +61,11 @@ public final class SocketRelayLinks implements RelayLinks {
 
   private record SocketEnd(PeerLink link, Channel channel) implements End {
     @Override
+    public NodeId peer() {
+      return link.peer();
+    }
+
+    @Override
     public void send(ByteBuffer head, byte[] body) {
       link.send(head.remaining() + body.length).writeBytes(head).writeBytes(body);
     }

@@ -51,10 +51,7 @@ final class OtherSites {
   /** Must hear of each request, even one that is served here. For any thread. */
   void note(int group, ValidRequest request) {
     String zone = request.zone();
-    if (!(request.claimMax() > 0
-            || request.command() == Write.CommandCase.CLAIM_TASK
-            || request.isHolders())
-        || usedZones.contains(zone)) {
+    if (!showsHolder(request) || usedZones.contains(zone)) {
       return;
     }
     if (usedZones.size() >= MAX_ZONES) {
@@ -62,6 +59,13 @@ final class OtherSites {
     } else {
       noteZone(zone);
     }
+  }
+
+  /** Whether its sender holds a task, or may be about to. */
+  static boolean showsHolder(ValidRequest request) {
+    return request.claimMax() > 0
+        || request.command() == Write.CommandCase.CLAIM_TASK
+        || request.isHolders();
   }
 
   void noteZone(String zone) {

@@ -27,7 +27,7 @@ final class RelayRoute implements RelayLinks.Dialler {
   private static final int REDIAL_MILLIS = 100;
 
   /** An unused link is closed, so that a node's connections do not grow with the cluster. */
-  private static final int IDLE_MILLIS = 30_000;
+  static final int IDLE_MILLIS = 30_000;
 
   /**
    * Reports end this long after the last use, so that the last is sent before the link is reset.

@@ -31,6 +31,7 @@ final class RelayServer implements RelayLinks.Listener {
   private final Pauses pauses;
   private final Clock clock;
   private final WaitTrees waitTrees;
+  private final OutsideReporters outsiders;
   private final IntSupplier level;
   // Bounded by the dispatchers, which refuse claims when too many wait.
   private final Map<Long, RemoteCall> waitingClaims = new HashMap<>();
@@ -41,6 +42,9 @@ final class RelayServer implements RelayLinks.Listener {
   /** Set if the other node opened the link to be this one's child in a {@link WaitTree}. */
   private WaitTree.@Nullable Edge child;
 
+  private boolean hasShownHolder;
+  private boolean hasAskedSinceReport;
+  private long explainedUntilMillis = Long.MIN_VALUE;
   private int otherRequests;
   private volatile boolean hasLeft;
 
@@ -51,9 +55,11 @@ final class RelayServer implements RelayLinks.Listener {
       Pauses pauses,
       Clock clock,
       WaitTrees waitTrees,
+      OutsideReporters outsiders,
       IntSupplier level) {
     this.level = level;
     this.waitTrees = waitTrees;
+    this.outsiders = outsiders;
     this.clock = clock;
     this.pauses = pauses;
     this.backlog = backlog;
@@ -71,8 +77,7 @@ final class RelayServer implements RelayLinks.Listener {
           caller.isCancelled = true;
         }
       }
-      case RelayFrame.Waiting(Waits waits, boolean isLast) ->
-          replicas.holderWaits().heardOverRelay(this, waits, isLast);
+      case RelayFrame.Waiting(Waits waits, boolean isLast) -> heard(link, waits, isLast);
       case RelayFrame.TreeReport report -> {
         if (child == null) {
           child = waitTrees.of(report.scope()).adopt(link);
@@ -118,9 +123,27 @@ final class RelayServer implements RelayLinks.Listener {
     }
   }
 
+  /**
+   * A node also reports for a while after any request. If none explains the report, that node
+   * remembers holders from before this link.
+   */
+  private void heard(End link, Waits waits, boolean isLast) {
+    replicas.holderWaits().heardOverRelay(this, waits, isLast);
+    long nowMillis = clock.monotonicMillis();
+    if (hasAskedSinceReport) {
+      hasAskedSinceReport = false;
+      explainedUntilMillis = nowMillis + RelayRoute.IDLE_MILLIS;
+    }
+    if (hasShownHolder || isLast || nowMillis >= explainedUntilMillis) {
+      outsiders.heard(link.peer(), isLast);
+    }
+  }
+
   private void serve(End link, RelayFrame.Ask ask) {
     ValidRequest request = ask.request();
     int group = ask.group();
+    hasAskedSinceReport = true;
+    hasShownHolder = hasShownHolder || outsiders.showsSitesHolder(group, request);
     if (!(ask.insists() ? replicas.holds(group) : replicas.serves(group))) {
       new RelayFrame.Decline(ask.id()).sendOn(link);
     } else if (ask.stampMillis() == RelayFrame.UNSTAMPED && request.isBareOpening()) {

@@ -106,11 +106,18 @@ public final class Router {
     loop.every(SWEEP_MILLIS, this::sweep);
     loop.every(SWEEP_MILLIS, pauses::tick);
     WaitTrees trees = new WaitTrees(self, map, replicas.holderWaits(), links, clock);
-    loop.every(WaitTree.PERIOD_MILLIS, trees::report);
+    OutsideReporters outsiders =
+        new OutsideReporters(map, otherSites, replicas.holderWaits(), links, clock);
+    loop.every(
+        WaitTree.PERIOD_MILLIS,
+        () -> {
+          outsiders.sweep();
+          trees.report();
+        });
     links.acceptWith(
         () ->
             new RelayServer(
-                loop, replicas, backlog, pauses, clock, trees, () -> map.get().level()));
+                loop, replicas, backlog, pauses, clock, trees, outsiders, () -> map.get().level()));
   }
 
   /** See {@link io.viewq.api.backend.Backend#submit}. */

@@ -9,7 +9,6 @@ import io.viewq.group.detector.Waits;
 import io.viewq.protocol.Replies;
 import io.viewq.protocol.ZoneTable;
 import io.viewq.protocol.Zones;
-import io.viewq.protocol.testing.KnownIssue;
 import io.viewq.protocol.wire.Enqueue;
 import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.protocol.wire.Extend;
@@ -253,17 +252,6 @@ class HolderWaitsTest {
     node.heardOverRelay("link", Waits.NONE, /* isLast= */ true);
 
     assertHeldFor(1_500, HolderWaits.SILENCE_MILLIS - 1_500);
-  }
-
-  /** That node still tells holders to retry, and each has 15 s from its own request. */
-  @Test
-  @KnownIssue("a site allows for another site's silent node only in the first 15 s of its silence")
-  void aNodeOfAnotherSiteThatHasLongBeenCutOffHoldsNoRequeueBack() {
-    node.heardOverRelay("link", Waits.NONE, /* isLast= */ false);
-
-    pass(HolderWaits.SILENCE_MILLIS + 2_000);
-
-    assertThat(sequencer.requeueLag(GROUP, _ -> true).millis()).isLessThan(HEALTHY_MILLIS);
   }
 
   @Test

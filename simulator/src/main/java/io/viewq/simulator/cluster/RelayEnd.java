@@ -2,6 +2,7 @@ package io.viewq.simulator.cluster;
 
 import static java.util.Objects.requireNonNull;
 
+import io.viewq.group.NodeId;
 import io.viewq.node.peer.RelayLinks;
 import io.viewq.simulator.core.Scheduler;
 import java.nio.ByteBuffer;
@@ -51,6 +52,11 @@ final class RelayEnd implements RelayLinks.End {
     this.network = owner.node.cluster.network();
     this.scheduler = owner.node.world.scheduler();
     this.boot = owner.node.clock.boots();
+  }
+
+  @Override
+  public NodeId peer() {
+    return requireNonNull(other).owner.node.id();
   }
 
   void join(RelayEnd opposite) {
