@@ -1,6 +1,5 @@
 package io.viewq.service;
 
-import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Consumer;
 
@@ -23,7 +22,7 @@ final class Admission {
   private final RequestBudgets own = new RequestBudgets(MAX_REQUESTS, MAX_BYTES);
   private final WaitingClaimLimit ownWaits =
       WaitingClaimLimit.givingOneZone(MAX_REQUESTS, MAX_BYTES);
-  private final Map<String, Integer> readsByZone = new HashMap<>();
+  private final Map<String, Integer> readsByZone = new ShrinkingMap<>();
   private final DueCalls due = new DueCalls();
   private final RequestMemory shared;
 

@@ -6,7 +6,6 @@ import static java.util.Comparator.comparingLong;
 import io.viewq.protocol.Limits;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -66,7 +65,7 @@ final class OtherWaiters {
   /** In the order in which they were heard of. */
   private final SequencedMap<OperationKey, Claim> byOperation = new LinkedHashMap<>();
 
-  private final Map<QueueName, NavigableSet<Claim>> byQueue = new HashMap<>();
+  private final Map<QueueName, NavigableSet<Claim>> byQueue = new ShrinkingMap<>();
 
   /** When another replica last probed each, oldest first. */
   private final SequencedMap<QueueName, Long> probedMillis = new LinkedHashMap<>();

@@ -1,7 +1,6 @@
 package io.viewq.service;
 
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -48,7 +47,7 @@ final class Pipelines {
     }
   }
 
-  private final Map<String, Pipeline> bySession = new HashMap<>();
+  private final Map<String, Pipeline> bySession = new ShrinkingMap<>();
 
   /** The only call of each session that needs no pipeline, as a device's hardly ever does. */
   private final CallTable aloneInFlight = new CallTable((a, b) -> a.session().equals(b.session()));

@@ -9,7 +9,6 @@ import io.viewq.state.tasks.LoggedClaim;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -42,19 +41,19 @@ final class Waiters implements StateMachine.Listener {
   /** They hear of the same changes, and their waits end for the same reasons. */
   final WaitingReaders readers = new WaitingReaders();
 
-  private final Index<QueueName> byQueue = new Index<>(new HashMap<>());
-  private final Index<String> bySession = new Index<>(new HashMap<>());
-  private final Index<OperationKey> byOperation = new Index<>(new HashMap<>());
+  private final Index<QueueName> byQueue = new Index<>(new ShrinkingMap<>());
+  private final Index<String> bySession = new Index<>(new ShrinkingMap<>());
+  private final Index<OperationKey> byOperation = new Index<>(new ShrinkingMap<>());
   private final NavigableMap<Long, SequencedSet<Call>> waitEnds = new TreeMap<>();
   private final Index<Long> byWaitEnd = new Index<>(waitEnds);
 
   /** Queues with parked claims that may have tasks for them. */
   private final SequencedSet<QueueName> promising = new LinkedHashSet<>();
 
-  private final Map<Call, QueueName> wokenFor = new HashMap<>();
+  private final Map<Call, QueueName> wokenFor = new ShrinkingMap<>();
 
   /** How many of each queue's tasks the claims that were woken for it may take. */
-  private final Map<QueueName, Long> spokenFor = new HashMap<>();
+  private final Map<QueueName, Long> spokenFor = new ShrinkingMap<>();
 
   private final OtherWaiters others;
 

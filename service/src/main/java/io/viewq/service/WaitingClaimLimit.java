@@ -1,7 +1,6 @@
 package io.viewq.service;
 
 import io.viewq.group.Invariant;
-import java.util.HashMap;
 import java.util.Map;
 
 /**
@@ -23,7 +22,7 @@ public final class WaitingClaimLimit {
   private final long maxCount;
   private final long maxBytes;
   private final Usage all = new Usage();
-  private final Map<String, Usage> byZone = new HashMap<>();
+  private final Map<String, Usage> byZone = new ShrinkingMap<>();
 
   public WaitingClaimLimit(long maxCount, long maxBytes) {
     this.maxCount = maxCount;

@@ -2,7 +2,6 @@ package io.viewq.service;
 
 import io.viewq.state.events.Scope;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -21,8 +20,8 @@ final class WaitingReaders {
     void endWait();
   }
 
-  private final Map<String, List<Reader>> byZone = new LinkedHashMap<>();
-  private final Map<String, List<Reader>> byPrefix = new LinkedHashMap<>();
+  private final ShrinkingMap<String, List<Reader>> byZone = new ShrinkingMap<>();
+  private final ShrinkingMap<String, List<Reader>> byPrefix = new ShrinkingMap<>();
 
   /**
    * The zones with new events. Looking for their readers once for many events keeps those cheap.
@@ -65,9 +64,11 @@ final class WaitingReaders {
     endWaitsIf(matches, byPrefix);
   }
 
-  private static void endWaitsIf(Predicate<Call> matches, Map<String, List<Reader>> readers) {
+  private static void endWaitsIf(
+      Predicate<Call> matches, ShrinkingMap<String, List<Reader>> readers) {
     readers.values().forEach(some -> some.removeIf(reader -> leaves(reader, matches)));
     readers.values().removeIf(List::isEmpty);
+    readers.shrink();
   }
 
   private static boolean leaves(Reader reader, Predicate<Call> matches) {
