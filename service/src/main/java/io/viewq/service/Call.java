@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.viewq.group.Invariant;
 import io.viewq.protocol.wire.Reply;
+import io.viewq.protocol.wire.Request;
 import io.viewq.protocol.wire.Write;
 import io.viewq.state.Refusals;
 import io.viewq.state.tasks.UnusedIdsHint;
@@ -99,6 +100,8 @@ public abstract class Call implements Caller {
   long tag;
   long sentMillis;
   long reservedDiskBytes;
+  long sentBehindWeight;
+  boolean isInLane;
   boolean isProbe;
   boolean isAmongCopies;
   @Nullable List<Call> duplicates;
@@ -279,6 +282,23 @@ public abstract class Call implements Caller {
     return request.session();
   }
 
+  /**
+   * Returns what the calls that must keep their order have in common: their session, or the worker
+   * of an opening. A call that has neither waits for no other, and is its own lane.
+   */
+  final Object lane() {
+    String name =
+        request.kind() == Request.KindCase.OPEN_SESSION
+            ? request.request().getOpenSession().getWorker()
+            : session();
+    return name.isEmpty() ? this : name;
+  }
+
+  /** Whether nothing says who has sent it, so that it is its own {@link #lane}. */
+  final boolean isAnonymous() {
+    return lane() instanceof Call;
+  }
+
   final int sessionHash() {
     return sessionHash;
   }
@@ -327,6 +347,11 @@ public abstract class Call implements Caller {
   /** Whether it is a write whose every copy in the order costs the group's links dearly. */
   final boolean isLargeWrite() {
     return isWrite && size > RequestMemory.SMALL_BYTES;
+  }
+
+  /** Whether it may be so long on its way that the calls of other lanes should overtake it. */
+  final boolean isBulky() {
+    return isLargeWrite() || isBatch();
   }
 
   /** Whether nobody is listening any more. */

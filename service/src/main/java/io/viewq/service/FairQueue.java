@@ -1,6 +1,5 @@
 package io.viewq.service;
 
-import io.viewq.protocol.wire.Request;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
@@ -13,12 +12,20 @@ import org.jspecify.annotations.Nullable;
  * sessions in each zone; a call needs as many turns as it is work. So a device waits for one round,
  * however much others have queued, and a claim passes a batch of enqueues. {@link Admission} bounds
  * it.
+ *
+ * <p>A zone's {@linkplain Call#isAnonymous anonymous} calls have a lane each, and take their turns
+ * as a zone of their own. So none waits behind another, and a flood of them holds up no session.
  */
 final class FairQueue {
-  private record Zone(
-      String name, Map<String, SessionQueue> lanes, ArrayDeque<SessionQueue> round) {}
+  private record Zone(Key key, Map<Object, SessionQueue> lanes, ArrayDeque<SessionQueue> round) {}
 
-  private final Map<String, Zone> zones = new HashMap<>();
+  private record Key(String zone, boolean isAnonymous) {
+    static Key of(Call call) {
+      return new Key(call.zone(), call.isAnonymous());
+    }
+  }
+
+  private final Map<Key, Zone> zones = new ShrinkingMap<>();
   private final ArrayDeque<Zone> round = new ArrayDeque<>();
   private int sessions;
 
@@ -33,18 +40,24 @@ final class FairQueue {
 
   /** Returns the lane that a request would join, or null if it would be the first there. */
   @Nullable SessionQueue laneOf(Call call) {
-    Zone zone = isEmpty() || call.isRead() ? null : zones.get(call.zone());
-    return zone == null ? null : zone.lanes().get(sessionOf(call));
+    Zone zone = isEmpty() || call.isRead() ? null : zones.get(Key.of(call));
+    return zone == null ? null : zone.lanes().get(call.lane());
+  }
+
+  /** Whether the call is anonymous, and others of its zone are here that may have its sender. */
+  boolean hasOthersLike(Call call) {
+    return !isEmpty() && !call.isRead() && call.isAnonymous() && zones.containsKey(Key.of(call));
   }
 
   void add(Call call, long nowMillis) {
-    Zone zone = zones.get(call.zone());
+    Key key = Key.of(call);
+    Zone zone = zones.get(key);
     if (zone == null) {
-      zone = open(call.zone());
+      zone = open(key);
     }
-    SessionQueue lane = zone.lanes().computeIfAbsent(sessionOf(call), SessionQueue::new);
+    SessionQueue lane = zone.lanes().computeIfAbsent(call.lane(), SessionQueue::new);
     if (lane.isEmpty()) {
-      sessions++;
+      sessions += key.isAnonymous() ? 0 : 1;
       zone.round().add(lane);
     }
     lane.add(call, nowMillis);
@@ -86,17 +99,17 @@ final class FairQueue {
     }
   }
 
-  private Zone open(String name) {
-    Zone zone = new Zone(name, new HashMap<>(), new ArrayDeque<>());
-    zones.put(name, zone);
+  private Zone open(Key key) {
+    Zone zone = new Zone(key, new HashMap<>(), new ArrayDeque<>());
+    zones.put(key, zone);
     round.add(zone);
     return zone;
   }
 
   private void putBack(Zone zone, SessionQueue lane) {
     if (lane.isEmpty()) {
-      sessions--;
-      zone.lanes().remove(lane.session());
+      sessions -= zone.key().isAnonymous() ? 0 : 1;
+      zone.lanes().remove(lane.lane());
     } else {
       zone.round().add(lane);
     }
@@ -104,16 +117,9 @@ final class FairQueue {
 
   private void putBack(Zone zone) {
     if (zone.round().isEmpty()) {
-      zones.remove(zone.name());
+      zones.remove(zone.key());
     } else {
       round.add(zone);
     }
-  }
-
-  /** An opening has no session yet, so its worker stands in. */
-  private static String sessionOf(Call call) {
-    return call.request().kind() == Request.KindCase.OPEN_SESSION
-        ? call.request().request().getOpenSession().getWorker()
-        : call.session();
   }
 }

@@ -60,6 +60,16 @@ final class FetchingCalls {
     }
   }
 
+  /** Returns the {@linkplain FlightLimit#weightOf weight} of the bulky calls, or of the others. */
+  long weight(boolean ofBulky) {
+    long weight = 0;
+    for (int i = 0; i < waiting.size(); i++) {
+      Call call = waiting.get(i).call();
+      weight += call.isBulky() == ofBulky && !call.isRead() ? FlightLimit.weightOf(call) : 0;
+    }
+    return weight;
+  }
+
   void passOnFetched() {
     for (int i = 0; i < waiting.size(); i++) {
       if (waiting.get(i).fetch().advance()) {

@@ -15,25 +15,27 @@ import org.jspecify.annotations.Nullable;
  */
 final class LaneCalls {
   private final SequencedMap<Long, Call> byTag = new LinkedHashMap<>();
-  private final Map<String, Integer> countBySession = new HashMap<>();
+  private final Map<Object, Integer> countByLane = new HashMap<>();
 
-  /** Takes a call that has got its tag, if that belongs in its session's lane. */
+  /** Takes a call that has got its tag, if that belongs in its {@linkplain Call#lane lane}. */
   boolean offer(Call call) {
-    boolean belongs =
-        call.isLargeWrite()
-            || call.isBatch()
-            || (!isEmpty() && countBySession.containsKey(call.session()));
+    boolean belongs = call.isBulky() || (!isEmpty() && countByLane.containsKey(call.lane()));
     if (belongs) {
       byTag.put(call.tag, call);
-      countBySession.merge(call.session(), 1, Integer::sum);
+      countByLane.merge(call.lane(), 1, Integer::sum);
     }
     return belongs;
+  }
+
+  /** Returns the group's name for the lane of a call that has got its tag. */
+  static String nameOf(Call call) {
+    return call.lane() instanceof String name ? name : "#" + call.tag;
   }
 
   @Nullable Call remove(long tag) {
     Call call = isEmpty() ? null : byTag.remove(tag);
     if (call != null) {
-      countBySession.computeIfPresent(call.session(), (_, count) -> count > 1 ? count - 1 : null);
+      countByLane.computeIfPresent(call.lane(), (_, count) -> count > 1 ? count - 1 : null);
     }
     return call;
   }

@@ -20,13 +20,19 @@ final class LargeCalls {
   private final PoolQueue batches;
   private final PoolQueue bytes;
 
-  /** Takes a way to have the dispatcher drained, from any thread. */
-  LargeCalls(OwnedZones zones, AnswerSizes answerSizes, RequestMemory memory, Runnable wake) {
+  /** For the last two, see {@link PoolQueue#PoolQueue}. */
+  LargeCalls(
+      OwnedZones zones,
+      AnswerSizes answerSizes,
+      RequestMemory memory,
+      Predicate<Call> mayLeave,
+      Runnable wake) {
     this.answerSizes = answerSizes;
     this.pace = memory.bulkPace();
     this.zones = zones;
-    this.batches = new PoolQueue(pace.inFlight, call -> call.isBatch() ? call.work() : 0, wake);
-    this.bytes = new PoolQueue(memory.largeInFlight, this::bytesOf, wake);
+    this.batches =
+        new PoolQueue(pace.inFlight, call -> call.isBatch() ? call.work() : 0, mayLeave, wake);
+    this.bytes = new PoolQueue(memory.largeInFlight, this::bytesOf, mayLeave, wake);
   }
 
   /** Returns whether the call may go now. If not, {@link #poll} returns it when it may. */
@@ -55,6 +61,11 @@ final class LargeCalls {
   /** Returns the lane in which a request would wait for its session's batches, if any. */
   @Nullable SessionQueue laneOf(Call call) {
     return batches.laneOf(call);
+  }
+
+  /** See {@link FairQueue#hasOthersLike}. */
+  boolean hasOthersLike(Call call) {
+    return call.isBulky() && (batches.hasOthersLike(call) || bytes.hasOthersLike(call));
   }
 
   /** Like {@link #end}, for a call that every replica now has to apply. */

@@ -44,7 +44,7 @@ final class OrderedCalls {
       RefusedHolders refusedHolders) {}
 
   /** A queued call with less time left is refused: sent, it might end with an unknown outcome. */
-  static final long FLIGHT_ALLOWANCE_MILLIS = 1_000;
+  private static final long LEAST_ALLOWANCE_MILLIS = 1_000;
 
   /** Once so much has been looked up for one entry, the rest is answered in turns, like reads. */
   private static final long LOOKUP_BYTES_PER_ENTRY = 1 << 20;
@@ -117,7 +117,7 @@ final class OrderedCalls {
     this.answerSizes = shared.answerSizes();
     this.refusedHolders = shared.refusedHolders();
 
-    this.largeCalls = new LargeCalls(state.zones(), answerSizes, memory, wake);
+    this.largeCalls = new LargeCalls(state.zones(), answerSizes, memory, this::mayLeave, wake);
     this.inFlightShare = new InFlightShare(memory.busyReplicas);
     this.deferred = new DeferredCalls(call -> state.forecasts().mayAwaitJob(call.request()));
   }
@@ -135,6 +135,18 @@ final class OrderedCalls {
   @Nullable SessionQueue laneOf(Call call) {
     SessionQueue lane = largeCalls.laneOf(call);
     return lane != null ? lane : queue.laneOf(call);
+  }
+
+  /** See {@link FairQueue#hasOthersLike}. */
+  boolean hasOthersLike(Call call) {
+    return queue.hasOthersLike(call) || largeCalls.hasOthersLike(call);
+  }
+
+  /**
+   * Returns the time that a call must have left to be sent, which is more while flights are long.
+   */
+  long flightAllowanceMillis() {
+    return Math.clamp(sentMessages.delayMillis(), LEAST_ALLOWANCE_MILLIS, FlightLimit.LATE_MILLIS);
   }
 
   /** Whether any calls can go on only at a tick, even if none is due. */
@@ -290,7 +302,8 @@ final class OrderedCalls {
         call -> call,
         call ->
             call.isOverdue(nowMillis) || !call.hasLiveCopy(nowMillis) || standing.hasDeparted());
-    Predicate<Call> isTooLate = call -> out || call.isOverdue(nowMillis + FLIGHT_ALLOWANCE_MILLIS);
+    long landingMillis = nowMillis + flightAllowanceMillis();
+    Predicate<Call> isTooLate = call -> out || call.isOverdue(landingMillis);
     Consumer<Call> refuse = standing.isServing() ? OrderedCalls::shed : lose;
     queue.removeIf(isTooLate, refuse);
     fetching.removeIf(isTooLate, refuse);
@@ -371,12 +384,23 @@ final class OrderedCalls {
    * one more round trip at most, even if a delay that they did not cause has closed it.
    */
   private boolean maySend() {
-    return sentMessages.hasRoom(queue.sessions() + inFlightShare.work());
+    return sentMessages.hasRoom(queue.sessions() + inFlightShare.work())
+        && isWithinLimit(/* ofBulky= */ false);
+  }
+
+  private boolean mayLeave(Call large) {
+    return !large.isBulky() || isWithinLimit(/* ofBulky= */ true);
+  }
+
+  private boolean isWithinLimit(boolean ofBulky) {
+    return sentMessages.isWithinLimit(ofBulky, fetching.weight(ofBulky), nowMillis);
   }
 
   /** Spares a claim of one task the wait for a claim of hundreds to land. */
   private boolean mayPass(Call call) {
-    return sentMessages.letsPass(call) && queue.laneOf(call) == null;
+    return sentMessages.letsPass(call)
+        && queue.laneOf(call) == null
+        && isWithinLimit(/* ofBulky= */ false);
   }
 
   private void send(Call call) {

@@ -18,12 +18,19 @@ final class PoolQueue {
 
   private final MemoryPool.Account account;
   private final ToIntFunction<Call> roomFor;
+  private final Predicate<Call> mayLeave;
   private final FairQueue waiting = new FairQueue();
   private final Map<Call, Integer> roomInUse = new HashMap<>();
   private volatile boolean mayHaveTurn;
 
-  /** Takes a way to have the dispatcher drained, from any thread. */
-  PoolQueue(MemoryPool pool, ToIntFunction<Call> roomFor, Runnable wake) {
+  /**
+   * Makes an empty queue.
+   *
+   * @param mayLeave whether a call that needs room could be sent now, if it had that
+   * @param wake has the dispatcher drained, from any thread
+   */
+  PoolQueue(MemoryPool pool, ToIntFunction<Call> roomFor, Predicate<Call> mayLeave, Runnable wake) {
+    this.mayLeave = mayLeave;
     this.pool = pool;
     this.roomFor = roomFor;
     synchronized (pool) {
@@ -67,6 +74,11 @@ final class PoolQueue {
     return waiting.laneOf(call);
   }
 
+  /** See {@link FairQueue#hasOthersLike}. */
+  boolean hasOthersLike(Call call) {
+    return waiting.hasOthersLike(call);
+  }
+
   /**
    * Lets the next call go. That is due when this one has been delivered or parked, and also when it
    * has been given up, since a group without a quorum must not hold the others up for good.
@@ -101,7 +113,12 @@ final class PoolQueue {
   }
 
   private boolean tryToBegin(Call call, int room) {
+    boolean isHeldBack = !mayLeave.test(call);
     synchronized (pool) {
+      if (isHeldBack) {
+        account.endTurn(); // The node's other groups may have better links.
+        return false;
+      }
       if (!account.askFor(room)) {
         return false;
       }

@@ -32,6 +32,9 @@ final class SentMessages {
    */
   private static final long PERSIST_MILLIS = 1_000;
 
+  /** A burst of this weight goes at once. Even links of a few Mbit/s carry it in seconds. */
+  private static final long RESTING_WEIGHT = 128 << 10;
+
   private final StateMachine state;
   private final Group group;
   private final DiskGate disk;
@@ -48,10 +51,16 @@ final class SentMessages {
       new CallTable((a, b) -> a.isProbe == b.isProbe && a.request().isCopyOf(b.request()));
 
   private final Window window = new Window();
+
+  // Apart, since the messages in lanes delay no others.
+  private final FlightLimit inOrderLimit = new FlightLimit(RESTING_WEIGHT);
+  private final FlightLimit inLanesLimit = new FlightLimit(2 * RESTING_WEIGHT);
+
   private final RowWriter encoder = new RowWriter();
   private long diskBytes;
   private long sentTag;
   private long lastCallMillis;
+  private long lastDelayMillis;
   private long endedTag;
   private long timerTag;
   private long revocationsTag;
@@ -96,8 +105,11 @@ final class SentMessages {
       unusedIds = state.checkNovelty(call.request());
     }
     byte[] encoded = message.encode(state.level().logVersion(), unusedIds, encoder);
-    if (inLanes.offer(call)) {
-      group.multicastInLane(encoded, call.session());
+    call.isInLane = inLanes.offer(call);
+    call.sentBehindWeight =
+        limitOf(call).take(FlightLimit.weightOf(call), call.expiryMillis(nowMillis), nowMillis);
+    if (call.isInLane) {
+      group.multicastInLane(encoded, LaneCalls.nameOf(call));
     } else {
       inOrder.add(call);
       group.multicast(encoded);
@@ -211,8 +223,12 @@ final class SentMessages {
     if (sender == null) {
       return null;
     }
+    long delayMillis = nowMillis - sender.sentMillis;
+    limitOf(sender)
+        .observe(FlightLimit.weightOf(sender), sender.sentBehindWeight, delayMillis, nowMillis);
     if (tag > resumedTag && !sender.isBatch()) {
-      window.observe(sender.work(), nowMillis - sender.sentMillis, nowMillis);
+      window.observe(sender.work(), delayMillis, nowMillis);
+      lastDelayMillis = sender.isInLane ? lastDelayMillis : delayMillis;
     }
     endFlight(sender);
     return sender;
@@ -241,6 +257,16 @@ final class SentMessages {
   boolean hasRoom(int assuredWork) {
     return window.hasRoom(assuredWork)
         || clock.monotonicMillis() - lastCallMillis >= PERSIST_MILLIS;
+  }
+
+  /** See {@link FlightLimit#hasRoom}. */
+  boolean isWithinLimit(boolean ofBulky, long aboutToLeave, long nowMillis) {
+    return (ofBulky ? inLanesLimit : inOrderLimit).hasRoom(aboutToLeave, nowMillis);
+  }
+
+  /** Returns how long the last message took to land, of those that are in no lane. */
+  long delayMillis() {
+    return lastDelayMillis;
   }
 
   boolean letsPass(Call call) {
@@ -297,11 +323,16 @@ final class SentMessages {
 
   private void endFlight(Call sender) {
     window.giveBack(windowWorkOf(sender));
+    limitOf(sender).giveBack(FlightLimit.weightOf(sender));
     diskBytes -= sender.reservedDiskBytes;
     if (sender.isAmongCopies) {
       sender.isAmongCopies = false;
       copies.remove(sender, sender.operationHash());
     }
+  }
+
+  private FlightLimit limitOf(Call sent) {
+    return sent.isInLane ? inLanesLimit : inOrderLimit;
   }
 
   /** The node's {@link BulkPace} bounds batches. */

@@ -229,7 +229,7 @@ final class Service {
     ordered.releaseDeferred(out ? Long.MAX_VALUE : nowMillis);
     if (out
         || ordered.hasStalled()
-        || admission.mayHaveAnyDueBy(nowMillis + OrderedCalls.FLIGHT_ALLOWANCE_MILLIS)) {
+        || admission.mayHaveAnyDueBy(nowMillis + ordered.flightAllowanceMillis())) {
       // A caller that is told to go on must not have its copy take effect behind its next request.
       giveUp(call -> call.isOverdue(nowMillis) || (out && !call.hasLiveCopy(nowMillis)));
       ordered.expireUnsent(nowMillis, out);
@@ -282,12 +282,15 @@ final class Service {
     return !standing.isRestoring() && reads.hasPassed();
   }
 
-  /** A session that has calls queued leaves the last of the memory to those that have none. */
+  /** A sender that has calls queued leaves the last of the memory to those that have none. */
   private boolean hasRoomFor(Call call) {
     SessionQueue lane = ordered.laneOf(call);
-    return lane == null
-        ? admission.hasRoomFor(call)
-        : !lane.isFull() && admission.hasRoomToSpareFor(call);
+    if (lane != null) {
+      return !lane.isFull() && admission.hasRoomToSpareFor(call);
+    }
+    return ordered.hasOthersLike(call)
+        ? admission.hasRoomToSpareFor(call)
+        : admission.hasRoomFor(call);
   }
 
   /** A group needs only a moment to hear from the directory, unless that is down. */

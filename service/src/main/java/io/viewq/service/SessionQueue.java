@@ -19,17 +19,18 @@ final class SessionQueue {
   /** A call, when it joined, and how long that made the lane. */
   private record Place(Call call, long sinceMillis, int length) {}
 
-  private final String session;
+  private final Object lane;
   private final ArrayDeque<Place> places = new ArrayDeque<>(2);
   private int turns;
   private long maxLength = Long.MAX_VALUE;
 
-  SessionQueue(String session) {
-    this.session = session;
+  SessionQueue(Object lane) {
+    this.lane = lane;
   }
 
-  String session() {
-    return session;
+  /** See {@link Call#lane}. */
+  Object lane() {
+    return lane;
   }
 
   boolean isEmpty() {

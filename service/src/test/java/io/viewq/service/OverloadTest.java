@@ -1,5 +1,6 @@
 package io.viewq.service;
 
+import static io.viewq.service.SessionlessEnqueueTest.sessionless;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.viewq.protocol.wire.Claim;
@@ -32,6 +33,61 @@ final class OverloadTest extends GroupScenario {
     Client quiet = b.send(Device.open("w").toBuilder().setZone("quiet").build());
 
     assertThat(positionOf(quiet)).isLessThan(positionOf(crowd.get(WINDOW + 10)));
+  }
+
+  @Test
+  void aWebhookPassesBatchesWithoutASession() {
+    List<Client> batches = new ArrayList<>();
+    for (int batch = 0; batch < 20; batch++) {
+      String prefix = batch + "-";
+      String[] ids = IntStream.range(0, 1_000).mapToObj(i -> prefix + i).toArray(String[]::new);
+      batches.add(b.submit(sessionless(manager.enqueue(ids))));
+    }
+    Client webhook = b.send(sessionless(manager.enqueue("order")));
+
+    assertThat(positionOf(webhook)).isLessThan(positionOf(batches.get(7)));
+  }
+
+  @Test
+  void aDevicePassesAFloodWithoutASessionWhichLeavesItMemory() {
+    b.sending = false;
+    List<Client> flood = new ArrayList<>();
+    do {
+      flood.add(b.send(sessionless(manager.enqueue("t" + flood.size()))));
+    } while (flood.getLast().isWaiting());
+    Client device = b.send(robot.enqueue("y"));
+    b.sending = true;
+    group.settle();
+
+    assertThat(flood.getLast().error()).isEqualTo(ErrorCode.OVERLOADED);
+    assertThat(positionOf(device)).isLessThan(positionOf(flood.get(WINDOW + 10)));
+  }
+
+  @Test
+  void afterLateLandingsNeitherAViewNorAnyOtherFloorLetsMuchOut() {
+    b.sending = false;
+    List<Client> burst = burst(100);
+    makeOneTripTaking(3_500);
+    group.resume(0, 0);
+    IntStream.range(0, 1_000).forEach(i -> b.submit(Device.open("w" + i)));
+    group.settle();
+
+    assertThat(burst).allMatch(client -> positionOf(client) > 0);
+    assertThat(b.outbox).hasSizeLessThan(30);
+  }
+
+  @Test
+  void aCallIsRefusedIfItWouldLandTooLateAtThePresentPace() {
+    b.sending = false;
+    burst(10 * WINDOW);
+    Client queued = b.submit(manager.enqueue("x"));
+    group.settle();
+    int first = b.outbox.size();
+    group.leap(1_900);
+    b.sendAllBut(b.outbox.size() - first);
+    group.pass(200);
+
+    assertThat(queued.error()).isEqualTo(ErrorCode.OVERLOADED);
   }
 
   @Test

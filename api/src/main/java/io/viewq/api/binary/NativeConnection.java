@@ -368,7 +368,7 @@ public final class NativeConnection extends ClientConnection {
   }
 
   private Throttles.Sender senderOf(Exchange exchange) {
-    return new Throttles.Sender(number, exchange.request().session(), exchange.request().command());
+    return Throttles.Sender.of(number, exchange.request());
   }
 
   /**

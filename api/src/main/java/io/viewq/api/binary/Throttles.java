@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Write;
+import io.viewq.state.validation.ValidRequest;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
 
@@ -31,7 +32,19 @@ public final class Throttles {
    * Anybody can name any session, so a throttle holds on one connection only. It holds for one
    * verb, or completions that a full disk refuses would keep a device from renewing its leases.
    */
-  record Sender(long connection, String session, Write.CommandCase verb) {}
+  record Sender(long connection, String session, Write.CommandCase verb) {
+    /**
+     * Producers without a session can share a connection. Their zones tell them apart, and a load
+     * of batches is not whoever sends single tasks.
+     */
+    static Sender of(long connection, ValidRequest write) {
+      String session =
+          write.isSessionless()
+              ? write.zone() + (write.taskCount() > 1 ? " batches" : " tasks")
+              : write.session();
+      return new Sender(connection, session, write.command());
+    }
+  }
 
   private static final class Throttle {
     final long sinceNanos;

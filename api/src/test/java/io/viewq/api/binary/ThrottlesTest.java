@@ -5,10 +5,16 @@ import static io.viewq.protocol.wire.Write.CommandCase.EXTEND;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import io.viewq.api.binary.Throttles.Sender;
 import io.viewq.protocol.Replies;
+import io.viewq.protocol.wire.Enqueue;
 import io.viewq.protocol.wire.ErrorCode;
+import io.viewq.protocol.wire.NewTask;
 import io.viewq.protocol.wire.Reply;
+import io.viewq.protocol.wire.Request;
+import io.viewq.protocol.wire.Write;
+import io.viewq.state.validation.ValidRequest;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -30,6 +36,27 @@ final class ThrottlesTest {
     assertThat(roundTrip(new Sender(1, "device", ENQUEUE), 1)).isEqualTo(OFFERED);
     assertThat(roundTrip(new Sender(2, "flood", ENQUEUE), 1)).isEqualTo(OFFERED);
     assertThat(roundTrip(new Sender(1, "flood", EXTEND), 1)).isEqualTo(OFFERED);
+  }
+
+  @Test
+  void aLoadWithoutASessionThrottlesNoOtherProducerOnItsConnection() {
+    Sender load = withoutSession("wh01", /* tasks= */ 2);
+    throttles.answered(load, Replies.failure(ErrorCode.OVERLOADED, ""), nowNanos, nowNanos++);
+
+    assertThat(roundTrip(load, 1)).isEqualTo(Throttles.FIRST_LIMIT);
+    assertThat(roundTrip(withoutSession("wh01", /* tasks= */ 1), 1)).isEqualTo(OFFERED);
+    assertThat(roundTrip(withoutSession("wh02", /* tasks= */ 2), 1)).isEqualTo(OFFERED);
+  }
+
+  private static Sender withoutSession(String zone, int tasks) {
+    Enqueue.Builder enqueue = Enqueue.newBuilder().setQueue("pick");
+    for (int i = 0; i < tasks; i++) {
+      enqueue.addTasks(
+          NewTask.newBuilder().setId("t" + i).setPayload(ByteString.copyFromUtf8("1")));
+    }
+    Write.Builder write = Write.newBuilder().setEnqueue(enqueue);
+    return Sender.of(
+        1, ValidRequest.ofNode(Request.newBuilder().setZone(zone).setWrite(write).build()));
   }
 
   @Test
