@@ -18,6 +18,9 @@ public final class Barriers {
   /** The barriers up to this one share the exchange under way; none is if they have passed. */
   private long covered = Long.MIN_VALUE;
 
+  /** That of the sequencers with which the exchange is made. */
+  private long era;
+
   private long exchange;
   private long answerIndex = UNANSWERED;
   private long resendAt;
@@ -32,6 +35,12 @@ public final class Barriers {
   }
 
   public void send(RouteToSequencer route) {
+    if (route.view().epoch().era() != era) {
+      // A recovery may have gone back, so an earlier era's index can lie far beyond the log's end.
+      era = route.view().epoch().era();
+      covered = passed;
+      answerIndex = UNANSWERED;
+    }
     if (covered == passed && requested > passed) {
       covered = requested;
       // At random, so that a late reply to an earlier process cannot let a stale read through.

@@ -14,6 +14,9 @@ import io.viewq.group.Tuning;
 import io.viewq.group.View;
 import io.viewq.group.flush.Consent;
 import io.viewq.group.message.Message;
+import io.viewq.protocol.wire.GetTask;
+import io.viewq.protocol.wire.Reply;
+import io.viewq.protocol.wire.Request;
 import io.viewq.protocol.wire.TaskState;
 import io.viewq.simulator.cluster.Interception;
 import io.viewq.simulator.cluster.Node;
@@ -92,6 +95,28 @@ final class SurvivorScenariosTest extends DeviceStory {
 
     story.awaitView(A, B, C);
     assertThat(story.stateOf("x", A)).isEqualTo(TaskState.READY);
+  }
+
+  @Test
+  void aSurvivorThatLaggedWithAReadUnderWayAnswersReads() {
+    enqueue(A, "x");
+    story.runFor(ofMillis(100));
+    Interception lag = story.intercept(packets().to(C).of(Message.Append.class));
+    for (int i = 0; i < 30; i++) {
+      enqueue(A, "lost-" + i);
+    }
+    Request.Builder read = Request.newBuilder().setGetTask(GetTask.newBuilder().setTask("x"));
+    story.send(story.prepare(read), C);
+    story.awaitSent("C is told its index", packets().to(C).of(Message.BarrierReply.class));
+    emptyAAndB();
+    lag.lift();
+
+    assertThat(story.node(A).recover(0, Consent.TO_NEWEST_LOG)).isTrue();
+    story.runUntil("C serves", () -> story.isReady(C));
+
+    // One copy, since a call would turn to another node.
+    Reply reply = story.send(story.prepare(read), C).await();
+    assertThat(reply.getTask().getState()).as("%s", reply).isEqualTo(TaskState.READY);
   }
 
   @Test
