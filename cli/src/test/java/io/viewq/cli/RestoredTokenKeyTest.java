@@ -10,6 +10,7 @@ import io.viewq.admin.text.Json;
 import io.viewq.cli.CommandTest.Outcome;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -21,10 +22,10 @@ class RestoredTokenKeyTest extends InProcessClusterScenario {
   private static final String QUEUES = "/v1/zones/dock/queues";
 
   private Path backup;
+  private Path oldFiles;
   private Path oldKey;
   private String revokedBefore;
   private String revokedAfter;
-  private String good;
 
   @BeforeEach
   void backUpAndMakeANewCluster() throws Exception {
@@ -32,12 +33,14 @@ class RestoredTokenKeyTest extends InProcessClusterScenario {
     cluster.enqueue("dock");
     revokedBefore = issue("before");
     revokedAfter = issue("after");
-    good = issue("good");
     succeed(cluster.viewq("revoke --name=before"));
     backup = scratch.resolve("backup");
     succeed(cluster.viewq("backup " + backup));
+    oldFiles = cluster.files();
     oldKey = cluster.home(1).resolve("token.pub");
     cluster.close();
+    long issuedSecond = Instant.now().getEpochSecond();
+    InProcessCluster.await(() -> Instant.now().getEpochSecond() > issuedSecond);
     cluster = new InProcessCluster(scratch.resolve("restored"));
     cluster.init(1, "--groups=1", "--for-restore");
   }
@@ -60,7 +63,7 @@ class RestoredTokenKeyTest extends InProcessClusterScenario {
   }
 
   @Test
-  void aBackupThatDoesNotNameItsKeyKeepsItsRevocations() throws Exception {
+  void aBackupThatDoesNotNameItsKeyLetsInOnlyNewTokens() throws Exception {
     ObjectNode manifest = (ObjectNode) Json.MAPPER.readTree(backup.resolve("manifest.json"));
     EditedManifestTest.write(manifest.without("token_key"), backup);
     installKey(oldKey);
@@ -68,8 +71,11 @@ class RestoredTokenKeyTest extends InProcessClusterScenario {
     succeed(restore());
     start();
 
-    InProcessCluster.await(() -> cluster.statusOf(1, QUEUES, good) == 200);
+    String fresh =
+        succeed(run("token", oldFiles.toString(), "--role=device", "--name=after")).out();
+    InProcessCluster.await(() -> cluster.statusOf(1, QUEUES, fresh) == 200);
     assertThat(cluster.statusOf(1, QUEUES, revokedBefore)).isEqualTo(401);
+    assertThat(cluster.statusOf(1, QUEUES, revokedAfter)).isEqualTo(401);
   }
 
   private void start() throws Exception {

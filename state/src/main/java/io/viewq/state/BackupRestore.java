@@ -69,6 +69,15 @@ public final class BackupRestore {
     store.write(seed, rows -> RevocationTable.write(all, RevocationTable.NO_ERA, rows));
   }
 
+  /** The same for a backup that does not name its key: it goes by the tokens' dates instead. */
+  public static void revokeIssuedBefore(Store store, Checkpoint seed, long second) {
+    RevokedTokens all =
+        new RevocationTable(store)
+            .all()
+            .apply(RevokedTokens.of(Stream.of(Revocation.ofAllNames(second - 1))));
+    store.write(seed, rows -> RevocationTable.write(all, RevocationTable.NO_ERA, rows));
+  }
+
   /**
    * Turns an ancestor's store, which has been {@linkplain #reviveInOwnCluster revived}, into that
    * of a group which was split off after the backup. The group purges the other zones as it runs.

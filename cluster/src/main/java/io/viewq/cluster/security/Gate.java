@@ -188,7 +188,7 @@ public final class Gate {
     long firstGoodSecond = revoked.firstGoodSecondOf(bearer.getName());
     return bearer.getIssuedSecond() >= firstGoodSecond
         ? RevokedTokens.MESSAGE
-        : "%s Tokens of its name must be dated %s or later. Release 0.5.0 and later date them so, after 'viewq cluster wait --cluster DIR'."
+        : "%s After a restore, or the revocation of its name, it must be dated %s or later. Release 0.5.0 and later date them so, after 'viewq cluster wait --cluster DIR'."
             .formatted(RevokedTokens.MESSAGE, Instant.ofEpochSecond(firstGoodSecond));
   }
 

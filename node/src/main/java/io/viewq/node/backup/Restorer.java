@@ -18,6 +18,7 @@ import io.viewq.loop.SystemClock;
 import io.viewq.node.directory.FoundingRecord;
 import io.viewq.rows.Store;
 import io.viewq.state.BackupRestore;
+import io.viewq.state.access.Revocation;
 import io.viewq.state.zones.ZoneSet;
 import io.viewq.storage.Staging;
 import io.viewq.storage.StorageConfig;
@@ -153,8 +154,13 @@ public final class Restorer {
     backup.read(frozen.group(), chunk -> rows.write(chunk).join());
     rows.commit().join();
     Checkpoint seed = revive(store, group, frozen, backup.dateOf(frozen.group()), map, cluster);
-    if (!map.isPublished() && backup.tokenKey() != 0) {
+    if (map.isPublished()) {
+      return seed;
+    }
+    if (backup.tokenKey() != 0) {
       BackupRestore.revokeKey(store, seed, backup.tokenKey());
+    } else if (cluster.isSecure() && map.level() >= Revocation.ALL_NAMES_LEVEL) {
+      BackupRestore.revokeIssuedBefore(store, seed, cluster.createdSecond());
     }
     return seed;
   }

@@ -17,6 +17,12 @@ public record Revocation(long token, long scope) implements Comparable<Revocatio
   /** From this level, log entries and proposals tell their token's name and date. */
   public static final int NAMES_LEVEL = 3;
 
+  /** Only a restore makes the revocation of all names, and only into a cluster of this level. */
+  public static final int ALL_NAMES_LEVEL = 4;
+
+  /** Stands for every name's digest. */
+  static final long ALL_NAMES = 1;
+
   private static final long LAST_SECOND = 0xFFFF_FFFFL;
 
   /** In 2023, before any token had a date. A name's second counts from here, in 31 bits. */
@@ -45,6 +51,10 @@ public record Revocation(long token, long scope) implements Comparable<Revocatio
   public static Revocation ofName(long name, long lastIssueSecond) {
     long offset = Math.clamp(lastIssueSecond - NAME_EPOCH_SECOND, 1, Integer.MAX_VALUE);
     return new Revocation(name, offset << NAME_SECOND_SHIFT);
+  }
+
+  public static Revocation ofAllNames(long lastIssueSecond) {
+    return ofName(ALL_NAMES, lastIssueSecond);
   }
 
   public boolean isOfName() {

@@ -27,6 +27,7 @@ public final class RevokedTokens {
   private final long[] scopes;
 
   private final long expiredBySecond;
+  private final long firstGoodSecondOfAll;
 
   private RevokedTokens(List<Revocation> sorted) {
     tokens = sorted.stream().mapToLong(Revocation::token).toArray();
@@ -40,6 +41,7 @@ public final class RevokedTokens {
             .mapToLong(Revocation::expirySecond)
             .max()
             .orElse(0);
+    firstGoodSecondOfAll = lookUpFirstGoodSecond(Revocation.ALL_NAMES);
   }
 
   public static RevokedTokens of(LongStream tokens) {
@@ -111,9 +113,10 @@ public final class RevokedTokens {
 
   /** Returns the earliest date that a token of that name must have, or 0 if any will do. */
   public long firstGoodSecondOf(long name) {
-    if (!hasScopes()) {
-      return 0;
-    }
+    return hasScopes() ? Math.max(firstGoodSecondOfAll, lookUpFirstGoodSecond(name)) : 0;
+  }
+
+  private long lookUpFirstGoodSecond(long name) {
     long first = 0;
     int index = firstAtLeast(new Revocation(name, Long.MIN_VALUE));
     for (; index < tokens.length && tokens[index] == name; index++) {
