@@ -385,6 +385,7 @@ class OpenApiTest(unittest.TestCase):
             eventually(lambda: self.call("readGap", question).get("changes"))
             self.assertTrue(self.call("readGap", {**question, "unfinished_from": ""})["unfinished"])
             self.assertTrue(self.call("readGap", {**question, "queues_from": ""})["queues"])
+            self.assertEqual(self.call("readGap", {**question, "capacities": True})["capacities"], [])
             self.assertEqual(self.call("readGap", {**question, "serving": True}), {})
             self.tour_what_was_left_out()
 

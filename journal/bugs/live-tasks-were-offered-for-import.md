@@ -10,6 +10,7 @@ The zone had lost nothing, but `status` said that its tasks were in no queue, an
 **Fix.** A recovered group serves only once the directory has answered. So it can be a second owner only if the directory had forgotten the split, which takes a recovery of the directory after the split.
 Versions of the map leap at each such recovery, so the split's version tells. The files are no part of the state, so this needs no level.
 
-It still errs on the side of saving: if the directory too was recovered after the move, and the group at some time before, the files are written. Telling that apart would need the map's version in the group's row.
+That still wrote the files if the directory too was recovered after the move, and the group at some time before. So from level 4, a split records its parent's era, and a state that has served in no later one saves nothing.
+The child's least era, which an adoption raises, would have needed no new field. But an adoption overlooks a parent whose era the old directory had granted just before its loss, and the only copy of that parent's tasks would then not be saved.
 
-**Tests.** `SiteRestoreTest.aMoveIsNeitherMadeAgainNorTakenForASecondOwner`. `FencedNodesTest` shows that a real second owner's files are still written.
+**Tests.** `SiteRestoreTest.aMoveIsNeitherMadeAgainNorTakenForASecondOwner`. `FencedNodesTest` shows that a real second owner's files are still written, and `ForgottenSplitsTest.aParentIsASecondOwnerOnlyIfItHasServedInAnEraAfterTheSplit` has the rule of level 4.

@@ -1405,6 +1405,7 @@ paths:
                 tasks: { type: boolean, description: Whether to give each `task`. }
                 serving: { type: boolean, description: "Read the replica that serves, whose `fence` is 0, and no fenced one." }
                 unfinished_from: { type: string, description: "Read all unfinished tasks in place of events: empty, or the last page's `next_unfinished`." }
+                capacities: { type: boolean, description: Read its locks' capacities in place of events. }
                 queues_from: { type: string, description: "Read its queues in place of events: empty, or the last page's `next_queues`." }
             example: { group: 57, after: 88123407 }
       responses:
@@ -1419,8 +1420,18 @@ paths:
                   log_end: { type: string }
                   sure_position: { type: integer, format: int64, description: What follows was not known to be stable. }
                   next: { type: integer, format: int64, description: 0 on the last page. }
-                  whole: { type: boolean, description: False if some of the events may have expired. }
+                  whole: { type: boolean, description: "False if some of the events may have expired, or there are too many capacities to list." }
                   splits: { type: integer, format: int32, description: How many splits it and its ancestors have applied. }
+                  capacities:
+                    type: array
+                    description: The locks whose capacity is not 1.
+                    items:
+                      type: object
+                      required: [zone, lock, capacity]
+                      properties:
+                        zone: { type: string }
+                        lock: { type: string }
+                        capacity: { type: integer, format: int32 }
                   next_queues: { type: string, description: Empty on the last page. }
                   queues: { type: array, items: { type: string }, description: "Each a `QueueInfo` of the native protocol, in Base64." }
                   next_unfinished: { type: string, description: Empty on the last page. }

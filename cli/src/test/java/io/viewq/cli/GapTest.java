@@ -11,7 +11,6 @@ import io.viewq.admin.text.Json;
 import io.viewq.cli.CommandTest.Outcome;
 import io.viewq.cluster.topology.Fences;
 import io.viewq.cluster.topology.Topology;
-import io.viewq.protocol.testing.KnownIssue;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -33,6 +32,8 @@ class GapTest extends InProcessClusterScenario {
     enqueue("pick --reply-to=replies", "pack --after=pick", "given-back", "urgent");
     String pick = claim("pick");
     String givenBack = claim("given-back");
+    viewq("configure wh01 --lock=lift --capacity=3");
+    viewq("configure wh01 --lock=ramp --capacity=2");
     addStandby();
     cluster.crash(2);
     enqueue("rest", "done", "withdrawn", "recalled", "later --delay=2h");
@@ -47,6 +48,8 @@ class GapTest extends InProcessClusterScenario {
     claim("recalled");
     viewq("cancel wh01 recalled");
     viewq("configure wh01 charge --paused=true");
+    viewq("configure wh01 --lock=aisle --capacity=0");
+    viewq("configure wh01 --lock=lift --capacity=1");
     loseAndPromote(3);
     startAndAwaitFence(3);
 
@@ -60,6 +63,8 @@ class GapTest extends InProcessClusterScenario {
             "urgent changed {\"priority\":-5}",
             "given-back changed {\"state\":\"delayed\",\"due_at_ms\":T}",
             "charge settings {\"paused\":true}",
+            "aisle settings {\"capacity\":0}",
+            "lift settings {\"capacity\":1}",
             "rest missing",
             "later missing",
             "ship missing",
@@ -83,6 +88,8 @@ class GapTest extends InProcessClusterScenario {
     viewq("update wh01 pack --add-after=rest");
     viewq("update wh01 urgent --priority=-5");
     viewq("configure wh01 charge --paused=true");
+    viewq("configure wh01 --lock=aisle --capacity=0");
+    viewq("configure wh01 --lock=lift --capacity=1");
     viewq("release wh01 given-back --if-holder=given-back");
     viewq("cancel wh01 given-back");
     viewq("cancel wh01 withdrawn");
@@ -180,8 +187,8 @@ class GapTest extends InProcessClusterScenario {
   }
 
   @Test
-  @KnownIssue("a reply that was taken in the gap has no payload left to name its task")
-  void aReplyThatTheProducerHasTakenInTheGapIsMadeAgain() throws Exception {
+  void aReplyThatTheProducerHasTakenInTheGapIsAConflictAndItsRepeatCanBeCancelled()
+      throws Exception {
     serve(3, "--replicas=1", "--groups=1", "--site-groups=1", "--sites=-,hq,wh01");
     enqueue("pick --reply-to=replies");
     String pick = claim("pick");
@@ -193,11 +200,20 @@ class GapTest extends InProcessClusterScenario {
     loseAndPromote(3);
     startAndAwaitFence(3);
 
-    assertThat(conflictsIn(viewq("standby gap wh01 --json"))).containsExactly("pick completed");
+    assertThat(conflictsIn(viewq("standby gap wh01 --json")))
+        .containsExactly("pick completed", "pick replied {\"reply_to\":\"replies\"}");
+    viewq("configure wh01 replies --paused=true");
     JsonNode holder = Json.MAPPER.readTree(viewq("worker wh01 pick --json"));
     viewq("complete wh01 pick " + holder.at("/held/0/token").asString());
 
-    assertThat(cluster.get(2, "/v1/zones/wh01/queues/replies").get("ready").asInt()).isOne();
+    JsonNode repeat =
+        cluster.get(2, "/v1/zones/wh01/queues/replies/tasks?state=ready").at("/tasks/0");
+    assertThat(repeat.at("/payload/task").asString()).isEqualTo("pick");
+    viewq("cancel wh01 " + repeat.get("id").asString());
+    viewq("configure wh01 replies --paused=false");
+
+    assertThat(cluster.get(2, "/v1/zones/wh01/queues/replies").get("ready").asInt()).isZero();
+    assertThat(conflictsIn(viewq("standby gap wh01 --json"))).isEmpty();
   }
 
   private void loseAndPromote(int node) throws Exception {
@@ -229,7 +245,8 @@ class GapTest extends InProcessClusterScenario {
             it ->
                 "%s %s %s"
                     .formatted(
-                        it.get(it.has("task") ? "task" : "queue").asString(),
+                        it.get(it.has("task") ? "task" : it.has("lock") ? "lock" : "queue")
+                            .asString(),
                         it.get("conflict").asString(),
                         it.path("there")))
         .map(it -> it.replaceAll("\\d{13}", "T").strip())

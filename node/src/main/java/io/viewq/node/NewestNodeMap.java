@@ -2,6 +2,7 @@ package io.viewq.node;
 
 import io.viewq.api.gather.NodeMap;
 import io.viewq.cluster.topology.GroupSplit;
+import io.viewq.cluster.topology.SplitLineage;
 import io.viewq.cluster.topology.Topology;
 import io.viewq.node.directory.MapSource;
 import io.viewq.protocol.ZoneTable;
@@ -38,6 +39,12 @@ public record NewestNodeMap(String clusterName, MapSource source, Supplier<ZoneT
             .map(GroupSplit::isRestored)
             .orElseGet(
                 () -> map.site(map.namedSiteOf(group)).filter(it -> it.added() > 0).isEmpty());
+  }
+
+  @Override
+  public long eraAboveSecondOwnersOf(int group) {
+    Topology map = source.map();
+    return map.hasGroup(group) ? SplitLineage.of(map, group).eraAboveSecondOwners() : 0;
   }
 
   @Override

@@ -220,7 +220,8 @@ final class NodeBackend implements Backend {
   private void readZonesEvents(Request request, Caller caller) {
     rerouter.submit(
         ValidRequest.ofNode(request),
-        new FormerOwnerCheck(request, caller, router::zones, router::submit));
+        new FormerOwnerCheck(
+            request, caller, router::zones, nodeMap::eraAboveSecondOwnersOf, router::submit));
   }
 
   private void readEvents(Request request, Caller caller, BiConsumer<Request, Caller> source) {

@@ -17,6 +17,7 @@ import io.viewq.protocol.wire.FailureCause;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.rows.DiskRoom;
 import io.viewq.rows.Store;
+import io.viewq.state.CapacityList;
 import io.viewq.state.DispatchConfig;
 import io.viewq.state.GapPage;
 import io.viewq.state.LogMessage;
@@ -239,6 +240,11 @@ public final class Dispatcher implements Application {
   public GapPage gap(long afterPosition, long from) {
     applyAll();
     return GapPage.read(state, afterPosition, from);
+  }
+
+  public CapacityList capacities() {
+    applyAll();
+    return CapacityList.read(state);
   }
 
   /** See {@link UnfinishedPage#read}. */

@@ -4,6 +4,7 @@ import io.viewq.group.Checkpoint;
 import io.viewq.protocol.wire.TaskState;
 import io.viewq.rows.Changes;
 import io.viewq.state.zones.SurrenderedCapacity;
+import io.viewq.state.zones.SurrenderedQueue;
 import io.viewq.state.zones.SurrenderedTask;
 import io.viewq.state.zones.ZoneHandover;
 import io.viewq.state.zones.ZoneSet;
@@ -27,6 +28,8 @@ final class FakeZoneSource implements ZoneSource {
 
   final List<SurrenderedTask> saved = new ArrayList<>();
   final List<SurrenderedCapacity> savedCapacities = new ArrayList<>();
+  final List<SurrenderedQueue> savedSettings = new ArrayList<>();
+  final List<SurrenderedTask> savedReplies = new ArrayList<>();
   final Set<String> keptByOthers = new HashSet<>();
   ZoneSet first = ZoneSet.ALL;
   ZoneSet wanted = ZoneSet.ALL;
@@ -78,6 +81,16 @@ final class FakeZoneSource implements ZoneSource {
   @Override
   public void saveCapacities(long position, Consumer<Consumer<SurrenderedCapacity>> capacities) {
     capacities.accept(savedCapacities::add);
+  }
+
+  @Override
+  public void saveSettings(long position, Consumer<Consumer<SurrenderedQueue>> queues) {
+    queues.accept(savedSettings::add);
+  }
+
+  @Override
+  public void saveReplies(long position, Consumer<Consumer<SurrenderedTask>> replies) {
+    replies.accept(savedReplies::add);
   }
 
   @Override

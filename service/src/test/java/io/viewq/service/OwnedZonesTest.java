@@ -3,7 +3,7 @@ package io.viewq.service;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.viewq.protocol.ZoneChoice;
-import io.viewq.protocol.testing.KnownIssue;
+import io.viewq.protocol.wire.Cancel;
 import io.viewq.protocol.wire.Configure;
 import io.viewq.protocol.wire.Enqueue;
 import io.viewq.protocol.wire.ErrorCode;
@@ -15,12 +15,11 @@ import io.viewq.protocol.wire.Sought;
 import io.viewq.protocol.wire.TaskState;
 import io.viewq.state.Device;
 import io.viewq.state.zones.SurrenderedCapacity;
+import io.viewq.state.zones.SurrenderedQueue;
 import io.viewq.state.zones.ZoneHandover;
 import io.viewq.state.zones.ZoneHandover.State;
 import io.viewq.state.zones.ZoneSet;
-import io.viewq.state.zones.ZoneSource;
 import io.viewq.state.zones.ZoneSplit;
-import java.lang.reflect.Method;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -219,8 +218,7 @@ class OwnedZonesTest extends GroupScenario {
   }
 
   @Test
-  @KnownIssue("no queue's settings are set aside, so an import gives a paused queue's tasks out")
-  void aPausedQueuesTasksAreSavedAsReadyAndItsPauseIsNot() {
+  void aPausedQueuesPauseIsSavedWithItsTasks() {
     group.recover();
     group.pass(100);
     Device clerk = open(SITE);
@@ -238,11 +236,34 @@ class OwnedZonesTest extends GroupScenario {
     assertThat(directory.saved)
         .extracting(task -> task.info().getState())
         .containsOnly(TaskState.READY);
-    assertThat(ZoneSource.class.getMethods())
-        .extracting(Method::getName)
-        .filteredOn(name -> name.startsWith("save"))
-        .as("all that a group can set aside")
-        .containsOnly("saveTasks", "saveCapacities");
+    assertThat(directory.savedSettings)
+        .containsOnly(new SurrenderedQueue(SITE, queue, Map.of("paused", true)));
+  }
+
+  @Test
+  void aDelayedTaskIsSavedWithItsDelayAndAReplyApartFromTheOtherTasks() {
+    group.recover();
+    group.pass(100);
+    Device clerk = open(SITE);
+    Request enqueue = in(SITE, clerk.enqueue("later", "cancelled"));
+    Enqueue plain = enqueue.getWrite().getEnqueue();
+    Enqueue.Builder tasks =
+        plain.toBuilder()
+            .setTasks(0, plain.getTasks(0).toBuilder().setDelayMs(3_600_000))
+            .setTasks(1, plain.getTasks(1).toBuilder().setReplyTo("replies"));
+    a.send(enqueue.toBuilder().setWrite(enqueue.getWrite().toBuilder().setEnqueue(tasks)).build());
+    Request next = in(SITE, clerk.claim());
+    Cancel.Builder cancel = Cancel.newBuilder().setTask("cancelled");
+    a.send(next.toBuilder().setWrite(next.getWrite().toBuilder().setCancel(cancel)).build());
+
+    want(new ZoneHandover(5, State.MADE));
+
+    assertThat(directory.saved).extracting(task -> task.info().getId()).containsOnly("later");
+    assertThat(directory.saved.getFirst().terms().getDelayMs()).isBetween(3_500_000L, 3_600_000L);
+    assertThat(directory.savedReplies)
+        .extracting(it -> it.info().getQueue())
+        .containsOnly("replies");
+    assertThat(directory.savedSettings).isEmpty();
   }
 
   @Test

@@ -44,13 +44,15 @@ public final class OwnedZones {
    * The zones that an entry has taken away. Each has one of the prefixes.
    *
    * @param splitThatTook gives the version of the split that has taken a zone, if one has
+   * @param servedEra the last in which the group has served with those zones
    */
   record Loss(
       Set<String> prefixes,
       Predicate<String> zones,
-      Function<String, Optional<Long>> splitThatTook) {
+      Function<String, Optional<Long>> splitThatTook,
+      long servedEra) {
     Loss(Set<String> prefixes, Predicate<String> zones) {
-      this(prefixes, zones, _ -> Optional.empty());
+      this(prefixes, zones, _ -> Optional.empty(), /* servedEra= */ 0);
     }
   }
 
@@ -179,7 +181,7 @@ public final class OwnedZones {
         prefixes.addAll(surrendered.prefixes());
         lost = lost.or(surrendered.zones());
       }
-      surrendered = new Loss(prefixes, lost, this::splitThatTook);
+      surrendered = new Loss(prefixes, lost, this::splitThatTook, confirmedEra);
     }
   }
 

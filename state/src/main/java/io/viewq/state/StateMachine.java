@@ -11,6 +11,7 @@ import io.viewq.state.levels.LevelException;
 import io.viewq.state.sessions.OperationVerdict;
 import io.viewq.state.sessions.Session;
 import io.viewq.state.sessions.SessionTable;
+import io.viewq.state.tasks.LogVersion;
 import io.viewq.state.tasks.Stranded;
 import io.viewq.state.tasks.TaskBoard;
 import io.viewq.state.tasks.UnusedIdsHint;
@@ -69,6 +70,7 @@ public final class StateMachine {
   private RevocationTable revocations;
   private Checkpoint checkpoint;
   private Checkpoint writtenBack;
+  private long historyName;
 
   public StateMachine(DispatchConfig config, Store store, Listener listener) {
     this.config = config;
@@ -106,7 +108,7 @@ public final class StateMachine {
     Invariant.check(next.elapsedMillis() >= checkpoint.elapsedMillis(), "group time went back");
     checkpoint = next;
     board.noteDowntime(next.elapsedMillis() - next.timeMillis());
-    board.noteEra(config.clusterId(), eraAt(next));
+    markEvents();
     board.beginEntry();
     if (zones.isPurgeDue()) {
       zones.notePurgeBegun();
@@ -114,17 +116,29 @@ public final class StateMachine {
     }
   }
 
+  /** A new group's first writes may follow its level in the same entry. */
+  private Outcome raiseLevel(Ordered.Level rise, long position) {
+    Outcome outcome = level.apply(rise, position);
+    markEvents();
+    return outcome;
+  }
+
+  private void markEvents() {
+    long name = level.logVersion().isAtLeast(LogVersion.V9) ? historyName : 0;
+    board.noteEra(config.clusterId() + name, eraAt(checkpoint));
+  }
+
   /** Lists the unfinished tasks of the zones that it owns. */
   public void saveAllTasksTo(ZoneSource source) {
     OwnedZones.Loss all = new OwnedZones.Loss(Set.of(""), zones.share()::owns);
-    new SurrenderedZones(board, checkpoint, all).saveTasksTo(source);
+    new SurrenderedZones(this, all).saveTasksTo(source);
   }
 
   /** Must follow each entry's messages. See {@link OwnedZones#forkIfDue}. */
   public boolean forkIfDue(ZoneSource source) {
     Optional<OwnedZones.Loss> lost = zones.takeSurrendered();
     if (lost.isPresent()) {
-      new SurrenderedZones(board, checkpoint, lost.get()).saveTasksTo(source);
+      new SurrenderedZones(this, lost.get()).saveTasksTo(source);
     }
     if (!zones.isForkDue() || !zones.forkIfDue(source, checkpoint, splitPoint())) {
       return false;
@@ -166,7 +180,7 @@ public final class StateMachine {
       case Ordered.Revocations change -> revocations.apply(change);
       case Ordered.Resume resume ->
           eras.apply(resume.request().getResume(), resume.version(), position);
-      case Ordered.Level rise -> level.apply(rise, position);
+      case Ordered.Level rise -> raiseLevel(rise, position);
       case Ordered.AboutSession about -> rules.apply(about, position);
       case Ordered.Timer timer -> {
         long nowMillis = checkpoint.timeMillis();
@@ -214,6 +228,7 @@ public final class StateMachine {
   }
 
   public void beginZones(ZoneSource source) {
+    historyName = source.historyName();
     zones.begin(source.first(), store, (owned, position) -> source.owned(position, owned));
     board.noteSplits(zones.splits());
   }

@@ -19,6 +19,7 @@ import io.viewq.group.NodeId;
 import io.viewq.protocol.wire.Event;
 import io.viewq.protocol.wire.QueueInfo;
 import io.viewq.protocol.wire.TaskInfo;
+import io.viewq.state.zones.SurrenderedCapacity;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
@@ -34,8 +35,8 @@ import org.jspecify.annotations.Nullable;
 
 /** What the old replicas of a promoted group have, beyond the history that it has kept. */
 public final class OldGroup {
-  private static final String PATH = "/v1/node/gap";
-  private static final Duration TIMEOUT = Duration.ofSeconds(15);
+  static final String PATH = "/v1/node/gap";
+  static final Duration TIMEOUT = Duration.ofSeconds(15);
 
   /** For replicas that are stopping, since their nodes have only just heard of the promotion. */
   private static final Duration STOPPING = Duration.ofSeconds(5);
@@ -74,6 +75,9 @@ public final class OldGroup {
     void takeTasks(List<Unfinished> page, Fence.Group old) throws IOException;
 
     void takeQueues(List<QueueInfo> page);
+
+    /** Takes the locks whose capacities are not the default, on the old side and on the new. */
+    void takeCapacities(List<SurrenderedCapacity> there, List<SurrenderedCapacity> here);
   }
 
   /** Release 0.5.0 refuses the last three. */
@@ -130,6 +134,7 @@ public final class OldGroup {
   private final Map<NodeId, Page> replicas = new TreeMap<>();
   private final Map<NodeId, String> problems = new TreeMap<>();
   private boolean isWhole = true;
+  private boolean lacksCapacities;
   private Optional<Instant> firstEventAt = Optional.empty();
 
   private OldGroup(Nodes nodes, Fence fence, Fence.Group old, Topology map) {
@@ -238,6 +243,36 @@ public final class OldGroup {
     if (splits().isPresent()) {
       readQueues(source, reader);
     }
+  }
+
+  /** Gives the reader the capacities of each group that was read, and of its present heirs. */
+  public static void readCapacities(List<OldGroup> groups, Topology map, Reader reader) {
+    Map<Integer, Integer> splits = splitsOf(groups);
+    for (OldGroup group : groups) {
+      if (group.splits().isPresent()) {
+        List<Integer> heirs =
+            groups.stream()
+                .map(OldGroup::group)
+                .filter(
+                    it -> SplitLineage.of(map, it).sourceAmong(splits).orElse(-1) == group.group())
+                .toList();
+        group.compareCapacities(heirs, map, reader);
+      }
+    }
+  }
+
+  private void compareCapacities(List<Integer> heirs, Topology map, Reader reader) {
+    Optional<List<SurrenderedCapacity>> there =
+        source().flatMap(new LockCapacities(nodes, group())::ofFenced);
+    List<Optional<List<SurrenderedCapacity>>> here =
+        heirs.stream()
+            .map(it -> new LockCapacities(nodes, it).ofServing(map.replicasOf(it)))
+            .toList();
+    lacksCapacities = there.isEmpty() || here.contains(Optional.empty());
+    there.ifPresent(
+        it ->
+            reader.takeCapacities(
+                it, here.stream().flatMap(Optional::stream).flatMap(List::stream).toList()));
   }
 
   private long surePosition() {
@@ -396,9 +431,19 @@ public final class OldGroup {
           (replicas.isEmpty() ? "no old disk was read" : "a majority of the old disks was not read")
               + (silent.isEmpty() ? ", since their data is gone" : " (" + silent + ")"));
     }
-    return isWhole
-        ? Optional.empty()
-        : Optional.of(describeExpiry(old, firstEventAt, readsTasks()));
+    if (!isWhole) {
+      return Optional.of(describeExpiry(old, firstEventAt, readsTasks()));
+    } else if (source().isPresent() && splits().isEmpty() && mayHaveMore()) {
+      return Optional.of(
+          "the old nodes run release 0.5.0, which gives no delays, changed terms or settings. Restart them on this release, and export to another directory");
+    }
+    return Optional.of(
+            "the locks' capacities were not compared, since a node did not list them all. It may be out of reach, or run release 0.5.0")
+        .filter(_ -> lacksCapacities);
+  }
+
+  private boolean mayHaveMore() {
+    return firstEventAt.isPresent() || surePosition() > old.keptTo();
   }
 
   static String describeExpiry(

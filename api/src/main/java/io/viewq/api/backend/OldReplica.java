@@ -4,6 +4,7 @@ import io.viewq.group.log.Mark;
 import io.viewq.protocol.wire.Event;
 import io.viewq.protocol.wire.QueueInfo;
 import io.viewq.protocol.wire.TaskInfo;
+import io.viewq.state.CapacityList;
 import java.util.List;
 import java.util.Optional;
 
@@ -15,13 +16,14 @@ import java.util.Optional;
  */
 public record OldReplica(long fence, Mark end, long surePosition, Page page) {
   /** What is asked of it. */
-  public sealed interface Question {}
+  public sealed interface Question {
+    /** Whether a replica that serves is meant, and no fenced one. */
+    default boolean isForServing() {
+      return false;
+    }
+  }
 
-  /**
-   * See {@link io.viewq.state.GapPage#read}.
-   *
-   * @param isForServing whether a replica that serves is meant, and no fenced one
-   */
+  /** See {@link io.viewq.state.GapPage#read}. */
   public record Events(long afterPosition, long from, boolean isForServing) implements Question {}
 
   /** See {@link io.viewq.state.UnfinishedPage#read}. */
@@ -30,8 +32,14 @@ public record OldReplica(long fence, Mark end, long surePosition, Page page) {
   /** See {@link io.viewq.state.QueuePage#read}. */
   public record Queues(String from) implements Question {}
 
+  /** Asks for the {@link CapacityList}. */
+  public record Capacities(boolean isForServing) implements Question {}
+
   /** What it answers. */
   public sealed interface Page {}
+
+  /** The only page of its kind. */
+  public record CapacityPage(CapacityList list) implements Page {}
 
   /** See {@link io.viewq.state.GapPage}. */
   public record EventPage(List<Change> changes, long next, boolean isWhole, int splits)

@@ -111,6 +111,7 @@ final class FeedPage {
       expiry = EventRefusals.LOST;
     }
     sources.choose();
+    meetAdoptedSites();
     sources.stream().filter(source -> source.state == State.BEHIND).forEach(this::takeLatePart);
     if (waitEndMillis > beganMillis && sources.size() >= MANY_GROUPS) {
       feed.timer.after(PROMPT_PATIENCE_MILLIS, this::losePatience);
@@ -122,6 +123,13 @@ final class FeedPage {
   /** See {@link Sources#addNewGroups}. */
   void addNewGroups() {
     sources.addNewGroups();
+    meetAdoptedSites();
+  }
+
+  private void meetAdoptedSites() {
+    if (sources.meetAdoptedSites()) {
+      expiry = EventRefusals.LOST;
+    }
   }
 
   void tick() {
@@ -349,7 +357,9 @@ final class FeedPage {
     boolean awaitsMap = sources.awaitsMap();
     SortedSet<Integer> inDoubt = sources.groupsInDoubt();
     addNewGroups();
-    if (!beginRound() && !askForPlaces() && !awaitsMap) {
+    if (expiry != null) {
+      end(expired(expiry));
+    } else if (!beginRound() && !askForPlaces() && !awaitsMap) {
       end(page(inDoubt));
     }
   }

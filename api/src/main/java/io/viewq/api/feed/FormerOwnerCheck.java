@@ -19,19 +19,22 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
 import java.util.function.BiConsumer;
+import java.util.function.IntToLongFunction;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Holds back the first page that a zone's reader gets from a new site. A zone passes to a site only
- * once its events have been dropped, and only its former owner knows whether the reader had them.
+ * once its events have been dropped, and only its former owner knows whether the reader had them. A
+ * site that is adopted takes its zones back whatever a second owner has done with them.
  */
 public final class FormerOwnerCheck implements ForwardingCaller {
   private final Request request;
   private final Scope scope;
   private final Caller caller;
   private final Supplier<ZoneTable> zones;
+  private final IntToLongFunction eraAboveSecondOwnersOf;
   private final BiConsumer<ValidRequest, Caller> router;
   private final Queue<Integer> unasked = new ArrayDeque<>(0);
   private @Nullable Reply held;
@@ -41,11 +44,13 @@ public final class FormerOwnerCheck implements ForwardingCaller {
       Request request,
       Caller caller,
       Supplier<ZoneTable> zones,
+      IntToLongFunction eraAboveSecondOwnersOf,
       BiConsumer<ValidRequest, Caller> router) {
     this.request = request;
     this.scope = Scope.of(request);
     this.caller = caller;
     this.zones = zones;
+    this.eraAboveSecondOwnersOf = eraAboveSecondOwnersOf;
     this.router = router;
   }
 
@@ -82,6 +87,11 @@ public final class FormerOwnerCheck implements ForwardingCaller {
     List<String> sites = Stream.concat(Stream.of(""), table.sites().keySet().stream()).toList();
     if (sites.contains(site) && !sites.contains(readers.site())) {
       refuse(EventRefusals.LOST); // A restore has undone the reader's site.
+      return;
+    } else if (readers
+        .place()
+        .isInRecoveredEraBelow(eraAboveSecondOwnersOf.applyAsLong(table.groupOf(scope.name())))) {
+      refuse(EventRefusals.LOST);
       return;
     }
     sites.stream()

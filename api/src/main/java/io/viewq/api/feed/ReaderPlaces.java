@@ -8,8 +8,10 @@ import io.viewq.state.events.EventCursor;
 import io.viewq.state.events.GroupPlace;
 import io.viewq.state.events.Place;
 import io.viewq.state.events.Scope;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
@@ -38,6 +40,9 @@ final class ReaderPlaces {
 
   /** The groups that the cursor lacked. */
   private final Set<Integer> added = new HashSet<>();
+
+  /** Where a new reader has left the parents of the children in which it has no place yet. */
+  private final Map<Integer, Place> inherited = new HashMap<>();
 
   private int cluster;
   private boolean isFromOtherCluster;
@@ -93,11 +98,15 @@ final class ReaderPlaces {
                   || !map.childrenOf(group).stream().allMatch(map::isFirstGroup));
       if (isNeededAgain || !map.isFirstGroup(group)) {
         hadPassedEvents |= isNeededAgain || hasPassedEvents(group);
-        places.remove(group);
-        pastGone.remove(group);
+        forget(group);
       }
     }
     return hadPassedEvents;
+  }
+
+  void forget(int group) {
+    places.remove(group);
+    pastGone.remove(group);
   }
 
   boolean isFromOtherCluster() {
@@ -120,7 +129,8 @@ final class ReaderPlaces {
   void placeBy(int group, EventPage answer) {
     String cursor = beginsNow() ? answer.getNext() : answer.getStart();
     // A replica of release 0.4.0 gives no start once it has passed many events of other zones.
-    fix(group, GroupPlace.unbegunAt(cursor.isEmpty() ? Place.ORIGIN : placeIn(cursor)));
+    Place asked = inherited.getOrDefault(group, Place.ORIGIN);
+    fix(group, GroupPlace.unbegunAt(cursor.isEmpty() ? asked : placeIn(cursor)));
   }
 
   void passOver(int group) {
@@ -129,6 +139,15 @@ final class ReaderPlaces {
 
   boolean isNew(int group) {
     return added.contains(group);
+  }
+
+  boolean hasNewGroups() {
+    return !added.isEmpty();
+  }
+
+  /** See {@link Place#isInRecoveredEraBelow}. */
+  boolean hasAnyInRecoveredEraBelow(long era) {
+    return places.values().stream().anyMatch(it -> it.place().isInRecoveredEraBelow(era));
   }
 
   void compareWith(NodeMap map) {
@@ -175,8 +194,9 @@ final class ReaderPlaces {
             .setIn(ReadEvents.newBuilder())
             .setGroup(group)
             .setProtobufCursors(format == CursorFormat.PROTOBUF);
-    if (has(group)) {
-      return read.setAfter(format.format(scope, new EventCursor.InGroup(in(group).place())));
+    Place place = has(group) ? in(group).place() : inherited.get(group);
+    if (place != null) {
+      return read.setAfter(format.format(scope, new EventCursor.InGroup(place)));
     }
     return beginsNow() ? read.setAfter(EventCursor.NOW) : read;
   }
@@ -196,11 +216,15 @@ final class ReaderPlaces {
 
   /**
    * Takes the parent's cursor for a child that the reader begins, which may be empty. A reader that
-   * has a place in the child has begun after the split, and goes on from that place.
+   * has a place in the child is owed none of its earlier events, and goes on from that place.
    */
   void inherit(int group, String cursor) {
-    if (!cursor.isEmpty() && has(group) && in(group).place().equals(Place.ORIGIN)) {
+    if (cursor.isEmpty() || !in(group).place().equals(Place.ORIGIN)) {
+      return;
+    } else if (has(group)) {
       places.put(group, in(group).withPlace(placeIn(cursor)));
+    } else if (!beginsNow()) {
+      inherited.put(group, placeIn(cursor));
     }
   }
 
@@ -227,6 +251,7 @@ final class ReaderPlaces {
   void clear() {
     places.clear();
     pastGone.clear();
+    inherited.clear();
   }
 
   private void fix(int group, GroupPlace first) {

@@ -7,6 +7,7 @@ import io.viewq.api.gather.MapCheck;
 import io.viewq.api.gather.NodeMap;
 import io.viewq.group.Clock;
 import io.viewq.protocol.wire.Reply;
+import io.viewq.state.events.Place;
 import io.viewq.state.events.Scope;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -125,13 +126,19 @@ final class Sources implements Iterable<Source> {
    * whether that has just turned out.
    */
   boolean dropUndoneGroups() {
-    if (unmapped.isEmpty()) {
+    if (unmapped.isEmpty() && !places.isAheadOfMap()) {
       return false;
     }
     boolean isMapWhole =
         sources.stream().allMatch(source -> source.hasSaidWhatItGaveAway)
             && mapCheck.groupsInDoubt().isEmpty();
     unmapped.removeIf(map::hasGroup);
+    if (isMapWhole) {
+      // Should an adoption bring them back, the reader must meet them as new ones.
+      places.groups().stream()
+          .filter(group -> !map.hasGroup(group) && !places.hasPassedEvents(group))
+          .forEach(places::forget);
+    }
     if (!isMapWhole || unmapped.isEmpty()) {
       return false;
     }
@@ -250,6 +257,26 @@ final class Sources implements Iterable<Source> {
    */
   private boolean mayHaveGivenZonesAway(int group) {
     return !places.in(group).isFinished() && !(places.isAheadOfMap() && places.isNew(group));
+  }
+
+  /**
+   * Returns whether the reader meets a site whose zones it may have read at a second owner. Those
+   * events are undone. Its next cursor has the site's groups, so it is told only once.
+   */
+  boolean meetAdoptedSites() {
+    if (!places.hasNewGroups()) {
+      return false;
+    }
+    Set<Integer> children = childrenOfAll(known.stream());
+    List<Integer> adopted =
+        known.stream()
+            .filter(group -> places.isNew(group) && !places.in(group).isBegun())
+            .filter(group -> !children.contains(group))
+            .filter(group -> places.hasAnyInRecoveredEraBelow(map.eraAboveSecondOwnersOf(group)))
+            .toList();
+    adopted.forEach(
+        group -> places.update(group, it -> it.withPlace(Place.BEGUN_EMPTY).withBegun(true)));
+    return !adopted.isEmpty();
   }
 
   private void askToConfirm(IntPredicate isConcerned) {

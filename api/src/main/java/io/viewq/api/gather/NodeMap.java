@@ -37,6 +37,9 @@ public interface NodeMap {
   /** Whether the cluster was created or restored with the group. */
   boolean isFirstGroup(int group);
 
+  /** Returns an era above those of all second owners that the group's zones have had, or 0. */
+  long eraAboveSecondOwnersOf(int group);
+
   /** Whether the site is being added, or was called off. */
   boolean plansSite(String site);
 

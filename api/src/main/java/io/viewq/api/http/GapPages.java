@@ -30,10 +30,13 @@ public record GapPages(Backend backend) {
     long from;
     boolean wantsTasks;
     boolean isForServing;
+    boolean wantsCapacities;
     Optional<OldReplica.Question> listing = Optional.empty();
 
     OldReplica.Question question() {
-      return listing.orElse(new OldReplica.Events(after, from, isForServing));
+      return wantsCapacities
+          ? new OldReplica.Capacities(isForServing)
+          : listing.orElse(new OldReplica.Events(after, from, isForServing));
     }
   }
 
@@ -43,6 +46,7 @@ public record GapPages(Backend backend) {
           .required("after", (asked, json) -> asked.after = json.int64())
           .optional("from", (asked, json) -> asked.from = json.int64())
           .optional("tasks", (asked, json) -> asked.wantsTasks = json.bool())
+          .optional("capacities", (asked, json) -> asked.wantsCapacities = json.bool())
           .optional("serving", (asked, json) -> asked.isForServing = json.bool())
           .optional(
               "unfinished_from",
@@ -87,6 +91,15 @@ public record GapPages(Backend backend) {
               .put("whole", page.isWhole())
               .put("splits", page.splits())
               .objects("changes", page.changes(), (out, it) -> write(out, it, wantsTasks));
+      case OldReplica.CapacityPage(var list) ->
+          json.put("whole", list.isWhole())
+              .objects(
+                  "capacities",
+                  list.locks(),
+                  (out, it) ->
+                      out.put("zone", it.zone())
+                          .put("lock", it.lock())
+                          .put("capacity", it.capacity()));
       case OldReplica.QueuePage page ->
           json.put("next_queues", page.next())
               .strings("queues", page.queues().stream().map(GapPages::base64).toList());

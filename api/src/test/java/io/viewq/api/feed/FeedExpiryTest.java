@@ -48,6 +48,7 @@ class FeedExpiryTest {
   private ZoneTable backup = groups.table();
   private int cluster = 1;
   private int answers;
+  private long eraAboveSecondOwners;
 
   @Test
   void aGroupThatItHadFinishedDoesNotJudgeItAgainForAFurtherSite() {
@@ -95,6 +96,47 @@ class FeedExpiryTest {
     }
     groups.add("a-1", "t3", nowMillis);
 
+    assertThat(told()).isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 0", "100, 0", "1, 1"})
+  void aReaderThatBeginsAfterAMoveGetsTheEventsThatOnlyTheChildStillHas(int limit, int pages) {
+    int parent = groups.table().groupOf("a-1");
+    List.of("t0", "t1", "t2").forEach(id -> groups.add("a-1", id, nowMillis));
+    groups.split("a-1", /* isInHalf= */ false);
+    groups.add("a-1", "t3", nowMillis);
+    read.setZonePrefix("a-").setLimit(limit);
+    IntStream.range(0, pages).forEach(_ -> assertThat(requirePage().getEventsList()).hasSize(1));
+
+    groups.loseEventsBeforeSplit(parent, 1, 1, List.of());
+
+    assertThat(told()).isEqualTo(pages == 0 ? "t0 t1 t2 t3" : "t1 t2 t3");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anAdoptionUndoesTheSecondOwnersEventsAndTellsTheirReaderOnce(boolean hadReadTheSite) {
+    read.setZonePrefix("a-");
+    if (hadReadTheSite) {
+      groups.addSite("a", List.of());
+      assertThat(told()).isEmpty();
+      groups = new ModelGroups();
+    }
+    groups.startEmpty(groups.table().groupOf("a-1"), /* era= */ 7, nowMillis);
+    groups.add("a-1", "second-owner", nowMillis);
+    assertThat(told()).isEqualTo("second-owner");
+
+    groups.addSite("a", List.of());
+    eraAboveSecondOwners = 8;
+    groups.add("a-1", "site", nowMillis);
+
+    assertThat(told()).isEqualTo("410 site");
+    read.clearAfter();
+    assertThat(told()).isEqualTo("site");
+  }
+
+  private String told() {
     List<String> told = new ArrayList<>();
     for (int pages = 0; pages < 12; pages++) {
       Reply reply = page();
@@ -103,8 +145,7 @@ class FeedExpiryTest {
         told.add(reply.getFailure().getCode() == ErrorCode.EVENTS_EXPIRED ? "410" : "failure");
       }
     }
-
-    assertThat(String.join(" ", told)).isEqualTo(expected);
+    return String.join(" ", told);
   }
 
   @Test
@@ -221,7 +262,8 @@ class FeedExpiryTest {
     List<Reply> replies = new ArrayList<>();
     Request request = Request.newBuilder().setZone(zone.name()).setReadEvents(read).build();
 
-    new FormerOwnerCheck(request, collecting(replies), groups::table, this::answer)
+    new FormerOwnerCheck(
+            request, collecting(replies), groups::table, _ -> eraAboveSecondOwners, this::answer)
         .reply(groups.read(groups.table().groupOf(zone.name()), zone, read.build(), nowMillis));
 
     assertThat(replies.getFirst().getFailure().getCode()).isEqualTo(ErrorCode.EVENTS_EXPIRED);
@@ -284,7 +326,8 @@ class FeedExpiryTest {
     List<Reply> replies = new ArrayList<>();
     Request request = Request.newBuilder().setZone(zone.name()).setReadEvents(read).build();
 
-    new FormerOwnerCheck(request, collecting(replies), groups::table, this::answer)
+    new FormerOwnerCheck(
+            request, collecting(replies), groups::table, _ -> eraAboveSecondOwners, this::answer)
         .reply(ofOwner.get());
 
     assertThat(answers).as("the former owners that were asked").isEqualTo(2);
@@ -368,6 +411,11 @@ class FeedExpiryTest {
               @Override
               public int clusterMark() {
                 return cluster;
+              }
+
+              @Override
+              public long eraAboveSecondOwnersOf(int group) {
+                return group > 1 ? eraAboveSecondOwners : 0;
               }
 
               @Override

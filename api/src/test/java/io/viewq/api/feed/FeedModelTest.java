@@ -346,7 +346,7 @@ class FeedModelTest {
           }
         } else {
           Request request = Request.newBuilder().setZone(scope.name()).setReadEvents(read).build();
-          new FormerOwnerCheck(request, this, groups::table, Story.this::answer)
+          new FormerOwnerCheck(request, this, groups::table, _ -> 0, Story.this::answer)
               .reply(readFrom(groups.table().groupOf(scope.name()), scope, read.build()));
         }
       }

@@ -40,6 +40,11 @@ public class TestMap implements NodeMap {
   }
 
   @Override
+  public long eraAboveSecondOwnersOf(int group) {
+    return 0;
+  }
+
+  @Override
   public boolean plansSite(String site) {
     return plannedSites.contains(site);
   }

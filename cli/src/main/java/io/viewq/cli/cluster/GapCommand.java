@@ -45,6 +45,7 @@ final class GapCommand extends DirectoryCommand {
       long finished,
       long ended,
       long settings,
+      long replied,
       List<String> files,
       List<String> doubts) {}
 
@@ -90,6 +91,7 @@ final class GapCommand extends DirectoryCommand {
       for (OldGroup group : groups) {
         group.read(list);
       }
+      OldGroup.readCapacities(groups, map, list);
       for (QueueInfo queue : queues) {
         OldGroup.withTasksRead(groups, map, queue.getGroup())
             .ifPresent(it -> list.listEnded(queue, it));
@@ -109,6 +111,7 @@ final class GapCommand extends DirectoryCommand {
               list.count(Conflict.FINISHED),
               list.count(Conflict.ENDED),
               list.count(Conflict.SETTINGS),
+              list.count(Conflict.REPLIED),
               files.stream().map(Path::toString).toList(),
               OldGroup.doubtsAbout(groups, map));
     }
@@ -151,10 +154,10 @@ final class GapCommand extends DirectoryCommand {
         conflict=missing   %d  Unfinished there, and not here.
         conflict=finished  %d  Enqueued and finished there. Their ids are free here, so a repeat would be done again.
         conflict=changed   %d  Unfinished on both sides, but changed there.
-        conflict=settings  %d  Queues that have other settings there, such as a pause.
+        conflict=settings  %d  Queues and locks that have other settings there, such as a pause.
         conflict=held      %d  Held when the old side stopped. Devices may be carrying them out.
         conflict=completed %d  Done there, and unfinished here. Complete them before robots start, and do not cancel them.
-        Changes of locks' capacities are not listed.
+        conflict=replied   %d  Their producers have had their replies. Cancel those that they make here.
         """,
         summary.events(),
         summary.maybe(),
@@ -165,7 +168,8 @@ final class GapCommand extends DirectoryCommand {
         summary.changed(),
         summary.settings(),
         summary.held(),
-        summary.completed());
+        summary.completed(),
+        summary.replied());
     summary.files().forEach(file -> out.println("  " + Terminal.escape(file)));
     if (summary.files().isEmpty() && summary.missing() + summary.finished() > 0) {
       out.println("--export DIR writes the missing and finished tasks for 'viewq import'.");

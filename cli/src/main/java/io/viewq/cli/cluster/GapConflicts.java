@@ -3,7 +3,6 @@ package io.viewq.cli.cluster;
 import io.viewq.admin.nodes.OldGroup;
 import io.viewq.admin.text.Terminal;
 import io.viewq.protocol.wire.Event;
-import io.viewq.protocol.wire.QueueSettings;
 import io.viewq.protocol.wire.TaskInfo;
 import io.viewq.protocol.wire.TaskState;
 import io.viewq.state.tasks.TaskIds;
@@ -35,28 +34,10 @@ record GapConflicts(Optional<TaskInfo> here) {
     FINISHED,
     /** It is unfinished here, and was completed or cancelled there. No event says which. */
     ENDED,
-    /** A queue has other settings there. */
+    /** Its producer has taken its reply there, and it will make another here. */
+    REPLIED,
+    /** A queue has other settings there, or a lock another capacity. */
     SETTINGS
-  }
-
-  /** Returns, by the names that the API has for them, the settings there that differ here. */
-  static Map<String, Object> differences(QueueSettings there, QueueSettings here) {
-    Map<String, Object> differences = byName(there);
-    differences.entrySet().removeAll(byName(here).entrySet());
-    return differences;
-  }
-
-  private static Map<String, Object> byName(QueueSettings settings) {
-    Map<String, Object> values = new LinkedHashMap<>();
-    values.put("paused", settings.getPaused());
-    values.put("lease_ms", settings.getLeaseMs());
-    values.put("max_attempts", settings.getMaxAttempts());
-    values.put("on_overdue", Terminal.word(settings.getOnOverdue()));
-    values.put("backoff_ms", settings.getBackoffMs());
-    values.put("max_backoff_ms", settings.getMaxBackoffMs());
-    values.put(
-        "requeue_grace_ms", settings.hasRequeueGraceMs() ? settings.getRequeueGraceMs() : "none");
-    return values;
   }
 
   /** Judges a task that is unfinished there. */
@@ -194,6 +175,16 @@ record GapConflicts(Optional<TaskInfo> here) {
    */
   boolean repliesAgain(long repliedAtMillis) {
     return isOpen() || here.filter(it -> it.getFinishedAtMs() >= repliedAtMillis).isPresent();
+  }
+
+  /**
+   * Whether this task will make a reply again whose first the producer has had.
+   *
+   * @param reply the enqueue of that there, which followed the event that it reports
+   */
+  boolean repeatsTaken(Event reported, OldGroup.Change reply) {
+    return reply.unfinishedAs().isEmpty()
+        && (reported.getKind() == Event.Kind.DEAD ? wouldRun() : endsTask(reported) && isOpen());
   }
 
   /** Whether the task here is the one that was enqueued there at that time, or a repeat of it. */

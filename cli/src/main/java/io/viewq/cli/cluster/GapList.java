@@ -18,13 +18,17 @@ import io.viewq.client.ViewqException;
 import io.viewq.cluster.topology.Fence;
 import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.protocol.wire.Event;
+import io.viewq.protocol.wire.LockInfo;
 import io.viewq.protocol.wire.QueueInfo;
 import io.viewq.protocol.wire.TaskInfo;
+import io.viewq.state.tasks.NamedSettings;
 import io.viewq.state.tasks.TaskIds;
+import io.viewq.state.zones.SurrenderedCapacity;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.EnumMap;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -38,6 +42,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class GapList implements OldGroup.Reader {
   private static final Duration TIMEOUT = Duration.ofSeconds(30);
+  private static final int DEFAULT_CAPACITY = 1;
 
   /**
    * What {@code --json} prints of an event, or of a task that has a conflict and perhaps no events.
@@ -56,6 +61,8 @@ final class GapList implements OldGroup.Reader {
 
   private record QueueLine(String zone, String queue, String conflict, Map<String, Object> there) {}
 
+  private record LockLine(String zone, String lock, String conflict, Map<String, Object> there) {}
+
   private final ViewqClient client;
   private final EndedTasks ended = new EndedTasks();
   private final Output output;
@@ -65,6 +72,9 @@ final class GapList implements OldGroup.Reader {
 
   /** The present tasks that one page is about, by zone and id. */
   private final Map<List<String>, CompletableFuture<TaskInfo>> asked = new HashMap<>();
+
+  /** A reply's enqueue comes straight after the event that it reports. */
+  private Event previous = Event.getDefaultInstance();
 
   private long events;
   private long unsure;
@@ -134,6 +144,58 @@ final class GapList implements OldGroup.Reader {
               conflict,
               change.task());
       print(line, EventText.lineOf(event));
+      listIfRepliedTwice(change);
+      previous = event;
+    }
+  }
+
+  private void listIfRepliedTwice(OldGroup.Change change) {
+    Event reply = change.event();
+    if (reply.getKind() != Event.Kind.ENQUEUED
+        || !TaskIds.isOfReply(reply.getTask())
+        || previous.getPosition() != reply.getPosition()) {
+      return;
+    }
+    GapConflicts sides = sidesOf(previous.getZone(), previous.getTask());
+    if (sides.repeatsTaken(previous, change)) {
+      note(Conflict.REPLIED);
+      print(
+          new Line(
+              null,
+              previous.getZone(),
+              previous.getTask(),
+              !change.isSure(),
+              Terminal.word(sides.here().orElseThrow().getState()),
+              Terminal.word(Conflict.REPLIED),
+              Map.of("reply_to", reply.getQueue())),
+          Terminal.escape(
+              String.join("  ", previous.getZone(), previous.getQueue(), previous.getTask())));
+    }
+  }
+
+  @Override
+  public void takeCapacities(List<SurrenderedCapacity> there, List<SurrenderedCapacity> here) {
+    Map<List<String>, Integer> inDoubt = new LinkedHashMap<>();
+    here.forEach(it -> inDoubt.put(List.of(it.zone(), it.lock()), DEFAULT_CAPACITY));
+    there.forEach(it -> inDoubt.put(List.of(it.zone(), it.lock()), it.capacity()));
+    here.forEach(it -> inDoubt.remove(List.of(it.zone(), it.lock()), it.capacity()));
+    // A follower's list may be behind, and a zone may have left the site.
+    inDoubt.forEach((lock, capacity) -> listIfOther(lock.getFirst(), lock.getLast(), capacity));
+  }
+
+  private void listIfOther(String zone, String lock, int capacityThere) {
+    LockInfo present =
+        await(client.zone(zone).lockInfo(lock).deadline(TIMEOUT).start()).orElseThrow();
+    if (present.getCapacity() != capacityThere) {
+      Map<String, Object> there = Map.of("capacity", capacityThere);
+      note(Conflict.SETTINGS);
+      output.printPart(
+          () -> new LockLine(zone, lock, Terminal.word(Conflict.SETTINGS), there),
+          out ->
+              out.println(
+                  Terminal.escape(zone + "  lock=" + lock)
+                      + "  conflict=settings"
+                      + describe(there)));
     }
   }
 
@@ -189,7 +251,7 @@ final class GapList implements OldGroup.Reader {
     for (int i = 0; i < page.size(); i++) {
       QueueInfo queue = page.get(i);
       Map<String, Object> there =
-          GapConflicts.differences(
+          NamedSettings.differing(
               queue.getSettings(), await(present.get(i)).orElseThrow().getSettings());
       if (!there.isEmpty()) {
         note(Conflict.SETTINGS);

@@ -312,7 +312,7 @@ public final class Adoption {
   }
 
   /** Returns the version that made the group, which is 0 for the first ones. */
-  private static long grantOf(int group, Topology map) {
+  static long grantOf(int group, Topology map) {
     return map.splitOf(group)
         .map(GroupSplit::version)
         .or(() -> map.site(map.namedSiteOf(group)).map(Site::added))

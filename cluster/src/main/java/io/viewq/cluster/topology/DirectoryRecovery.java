@@ -25,11 +25,32 @@ public final class DirectoryRecovery {
   /** An era lasts at least a second, in which far fewer versions can be made. */
   public static final long VERSIONS_PER_ERA = 1_000;
 
+  /** Eras are dates in seconds, so each recovered directory's versions are far above this. */
+  private static final long LEAST_RECOVERED_VERSION = 1_000_000_000;
+
   private DirectoryRecovery() {}
 
-  /** Whether the directory has been recovered since it made that version, or this map is older. */
-  public static boolean mayHaveForgotten(Topology map, long version) {
-    return version < map.directoryEra() * VERSIONS_PER_ERA || version > map.version();
+  /**
+   * Returns a number that two versions share only if no recovery lies between them. It is 0 before
+   * the first, since a feed's cursor is shortest if its groups have the same.
+   */
+  static long historyOf(long version) {
+    return version < LEAST_RECOVERED_VERSION ? 0 : version / VERSIONS_PER_ERA;
+  }
+
+  /**
+   * Whether a parent that lacks the split with that version may have been a second owner of its
+   * zones. That takes a recovery of the directory and one of the parent, both after the split.
+   *
+   * @param servedEra the last in which the parent has served
+   */
+  public static boolean mayHaveServedAfter(Topology map, long splitVersion, long servedEra) {
+    boolean mayHaveBeenForgotten =
+        splitVersion < map.directoryEra() * VERSIONS_PER_ERA || splitVersion > map.version();
+    return mayHaveBeenForgotten
+        && map.splits().stream()
+            .filter(it -> it.version() == splitVersion)
+            .allMatch(it -> servedEra > it.parentEra());
   }
 
   /**

@@ -1,6 +1,8 @@
 package io.viewq.cluster.topology;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import io.viewq.cluster.config.PastSplit;
 import io.viewq.group.NodeId;
 import io.viewq.protocol.ZoneChoice;
@@ -16,6 +18,8 @@ import java.util.List;
  * @param copied while it is {@code COPYING}, the parent's replicas whose copies are ready
  * @param unacknowledged whether its proposer has yet to say that it knows the outcome. A command
  *     that was interrupted can so tell its own split from an earlier one
+ * @param parentEra the one that the parent had reached by then, or 0 below level 4. A state of the
+ *     parent that has served in no later one has nothing of the child's zones from after the split
  */
 public record GroupSplit(
     long version,
@@ -26,9 +30,13 @@ public record GroupSplit(
     String site,
     Stage stage,
     List<NodeId> copied,
-    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean unacknowledged) {
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean unacknowledged,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        long parentEra) {
   /** Maps of a lower level cannot hold that mark. */
   public static final int ACKNOWLEDGING_LEVEL = 3;
+
+  private static final int PARENT_ERA_LEVEL = 4;
 
   /** The split is over once the child's {@link Placement} shows that it has been founded. */
   public enum Stage {
@@ -55,7 +63,17 @@ public record GroupSplit(
       String site,
       Stage stage,
       List<NodeId> copied) {
-    this(version, parent, child, zones, salt, site, stage, copied, /* unacknowledged= */ false);
+    this(
+        version,
+        parent,
+        child,
+        zones,
+        salt,
+        site,
+        stage,
+        copied,
+        /* unacknowledged= */ false,
+        /* parentEra= */ 0);
   }
 
   public ZoneChoice choice() {
@@ -87,17 +105,41 @@ public record GroupSplit(
         List.of());
   }
 
+  /** Takes the map in which it is begun. */
+  GroupSplit withParentEraIn(Topology map) {
+    long era =
+        map.level() < PARENT_ERA_LEVEL
+            ? 0
+            : SplitLineage.of(map, parent).line().stream()
+                .mapToLong(it -> map.group(it).assignment().lineup().era())
+                .max()
+                .orElseThrow();
+    return new GroupSplit(
+        version, parent, child, zones, salt, site, stage, copied, unacknowledged, era);
+  }
+
   GroupSplit withCopied(List<NodeId> nodes) {
-    return new GroupSplit(version, parent, child, zones, salt, site, stage, nodes, unacknowledged);
+    return new GroupSplit(
+        version, parent, child, zones, salt, site, stage, nodes, unacknowledged, parentEra);
   }
 
   GroupSplit withUnacknowledged(boolean isMarked) {
-    return new GroupSplit(version, parent, child, zones, salt, site, stage, copied, isMarked);
+    return new GroupSplit(
+        version, parent, child, zones, salt, site, stage, copied, isMarked, parentEra);
   }
 
   GroupSplit decided() {
     return new GroupSplit(
-        version, parent, child, zones, salt, site, Stage.DECIDED, List.of(), unacknowledged);
+        version,
+        parent,
+        child,
+        zones,
+        salt,
+        site,
+        Stage.DECIDED,
+        List.of(),
+        unacknowledged,
+        parentEra);
   }
 
   GroupSplit calledOff() {
@@ -106,6 +148,6 @@ public record GroupSplit(
 
   GroupSplit in(String newSite) {
     return new GroupSplit(
-        version, parent, child, zones, salt, newSite, stage, copied, unacknowledged);
+        version, parent, child, zones, salt, newSite, stage, copied, unacknowledged, parentEra);
   }
 }

@@ -59,6 +59,14 @@ public record SplitLineage(Topology map, List<Integer> line) {
     return line.stream().mapToLong(group -> map.group(group).era()).max().orElseThrow();
   }
 
+  /**
+   * Returns an era above those of all second owners that the group's zones have had, or 0. A {@link
+   * Reseating} raises it too.
+   */
+  public long eraAboveSecondOwners() {
+    return line.stream().mapToLong(group -> map.group(group).leastEra()).max().orElseThrow();
+  }
+
   /** Returns its ancestors' splits up to the one that made it, oldest first. */
   List<GroupSplit> inherited() {
     return map.splits().stream().filter(this::isInherited).toList();

@@ -211,14 +211,15 @@ record Splits(ClusterConfig cluster) {
     return place(map, child, first)
         .with(
             new GroupSplit(
-                map.version() + 1,
-                parent,
-                child,
-                zones,
-                salt,
-                site,
-                GroupSplit.Stage.COPYING,
-                List.of()));
+                    map.version() + 1,
+                    parent,
+                    child,
+                    zones,
+                    salt,
+                    site,
+                    GroupSplit.Stage.COPYING,
+                    List.of())
+                .withParentEraIn(map));
   }
 
   /**

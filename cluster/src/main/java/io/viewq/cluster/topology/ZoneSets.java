@@ -38,6 +38,11 @@ public final class ZoneSets {
         : homeOf(map, SplitLineage.of(map, group).line().getFirst()).lastNumber() + 1;
   }
 
+  /** See {@link io.viewq.state.zones.ZoneSource#historyName}. */
+  public static long historyName(Topology map, int group) {
+    return map.hasGroup(group) ? DirectoryRecovery.historyOf(Adoption.grantOf(group, map)) : 0;
+  }
+
   private static ZoneSet founded(Topology map, int group) {
     Site home = homeOf(map, group);
     Map<String, ZoneHandover> cessions = new HashMap<>();

@@ -45,6 +45,21 @@ class ForgottenSplitsTest {
   }
 
   @Test
+  void aParentIsASecondOwnerOnlyIfItHasServedInAnEraAfterTheSplit() {
+    cluster.map = cluster.map.withLevel(4);
+    cluster.make(new MapChange.Moved(0, recovered(0, 70))).make(new MapChange.Halve(0, 0, 0));
+    long split = cluster.map.splits().getFirst().version();
+    assertThat(DirectoryRecovery.mayHaveServedAfter(cluster.map, split, 90)).isFalse();
+
+    Topology map =
+        DirectoryRecovery.firstMap(cluster.map, recovered(DIRECTORY, 80), List.of())
+            .withVersion(80_000);
+
+    assertThat(DirectoryRecovery.mayHaveServedAfter(map, split, 70)).isFalse();
+    assertThat(DirectoryRecovery.mayHaveServedAfter(map, split, 90)).isTrue();
+  }
+
+  @Test
   void itWaitsForNodesOnWhichTheChildMayBeServing() {
     cluster.map = UnheardNodes.marking(cluster.map, nodes(3));
     assertNotTaken(report(0), "has not heard from [n3]");

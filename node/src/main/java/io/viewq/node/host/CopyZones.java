@@ -25,6 +25,7 @@ final class CopyZones implements ZoneSource {
   private final int group;
   private final ZoneSet first;
   private final long firstPosition;
+  private final long historyName;
   private final Forker forker;
   private volatile ZoneSet owned = ZoneSet.ALL;
 
@@ -33,7 +34,13 @@ final class CopyZones implements ZoneSource {
     // A recovered directory may lack the group, whose copy then runs only until it is set aside.
     this.first = map.hasGroup(group) ? ZoneSets.first(map, group) : ZoneSet.ALL;
     this.firstPosition = map.hasGroup(group) ? ZoneSets.firstPosition(map, group) : 1;
+    this.historyName = ZoneSets.historyName(map, group);
     this.forker = forker;
+  }
+
+  @Override
+  public long historyName() {
+    return historyName;
   }
 
   @Override

@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.viewq.protocol.wire.OnCancelled;
 import io.viewq.protocol.wire.TaskInfo;
 import io.viewq.protocol.wire.TaskState;
-import io.viewq.state.zones.SurrenderedCapacity;
 import io.viewq.state.zones.SurrenderedTask;
 import java.util.Locale;
 import tools.jackson.databind.json.JsonMapper;
@@ -21,6 +20,11 @@ final class ImportLines {
   private ImportLines() {}
 
   static byte[] of(SurrenderedTask task) {
+    return of(task, /* isInDoubt= */ false);
+  }
+
+  /** One that is in doubt gets its state even if it is ready. */
+  static byte[] of(SurrenderedTask task, boolean isInDoubt) {
     TaskInfo info = task.info();
     ObjectNode line =
         JsonMapper.shared()
@@ -50,7 +54,7 @@ final class ImportLines {
       if (info.getOnCancelled() == OnCancelled.CONTINUE) {
         line.put("on_cancelled", "continue");
       }
-    } else if (info.getState() != TaskState.READY) {
+    } else if (isInDoubt || info.getState() != TaskState.READY) {
       describeState(info, line.putObject("state"));
     }
     // In JSON, a line can end only between tokens.
@@ -60,8 +64,8 @@ final class ImportLines {
   }
 
   /** It is for a person, since {@code import} takes no settings. */
-  static byte[] of(SurrenderedCapacity capacity) {
-    return (JsonMapper.shared().writeValueAsString(capacity) + "\n").getBytes(UTF_8);
+  static byte[] ofSetting(Record setting) {
+    return (JsonMapper.shared().writeValueAsString(setting) + "\n").getBytes(UTF_8);
   }
 
   /** A reply's id has a character that no client may give a new task. */

@@ -12,6 +12,7 @@ import io.viewq.node.directory.MapSource;
 import io.viewq.protocol.wire.TaskState;
 import io.viewq.rows.Changes;
 import io.viewq.state.zones.SurrenderedCapacity;
+import io.viewq.state.zones.SurrenderedQueue;
 import io.viewq.state.zones.SurrenderedTask;
 import io.viewq.state.zones.ZoneHandover;
 import io.viewq.state.zones.ZoneSet;
@@ -53,6 +54,11 @@ final class MapZones implements ZoneSource {
   @Override
   public ZoneSet first() {
     return ZoneSets.first(maps.map(), group);
+  }
+
+  @Override
+  public long historyName() {
+    return ZoneSets.historyName(maps.map(), group);
   }
 
   @Override
@@ -100,8 +106,8 @@ final class MapZones implements ZoneSource {
   }
 
   @Override
-  public boolean mayHaveForgotten(long splitVersion) {
-    return DirectoryRecovery.mayHaveForgotten(maps.map(), splitVersion);
+  public boolean mayHaveServedAfter(long splitVersion, long servedEra) {
+    return DirectoryRecovery.mayHaveServedAfter(maps.map(), splitVersion, servedEra);
   }
 
   @Override
@@ -120,7 +126,25 @@ final class MapZones implements ZoneSource {
         position,
         "capacities",
         "locks' capacities",
-        lines -> capacities.accept(it -> lines.accept(ImportLines.of(it))));
+        lines -> capacities.accept(it -> lines.accept(ImportLines.ofSetting(it))));
+  }
+
+  @Override
+  public void saveSettings(long position, Consumer<Consumer<SurrenderedQueue>> queues) {
+    save(
+        position,
+        "settings",
+        "queues' settings",
+        lines -> queues.accept(it -> lines.accept(ImportLines.ofSetting(it))));
+  }
+
+  @Override
+  public void saveReplies(long position, Consumer<Consumer<SurrenderedTask>> replies) {
+    save(
+        position,
+        "replies",
+        "replies",
+        lines -> replies.accept(it -> lines.accept(ImportLines.of(it, /* isInDoubt= */ true))));
   }
 
   private void save(long position, String kind, String inWords, Consumer<Consumer<byte[]>> lines) {

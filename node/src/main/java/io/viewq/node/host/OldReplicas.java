@@ -35,7 +35,7 @@ public final class OldReplicas {
     return completedFuture(group)
         .thenComposeAsync(
             _ ->
-                question instanceof OldReplica.Events events && events.isForServing()
+                question.isForServing()
                     ? readServing(group, question)
                     : readFenced(group, question),
             node.threads().ordering());
@@ -83,6 +83,8 @@ public final class OldReplicas {
               Optional.of(describe(dispatcher.gap(events.afterPosition(), events.from())));
           case OldReplica.UnfinishedTasks(String from) ->
               dispatcher.unfinished(from).map(OldReplicas::describe);
+          case OldReplica.Capacities _ ->
+              Optional.of(new OldReplica.CapacityPage(dispatcher.capacities()));
           case OldReplica.Queues(String from) ->
               dispatcher.queues(from).map(it -> new OldReplica.QueuePage(it.queues(), it.next()));
         };

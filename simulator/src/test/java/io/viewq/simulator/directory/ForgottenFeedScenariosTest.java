@@ -3,24 +3,29 @@ package io.viewq.simulator.directory;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.viewq.api.feed.FormerOwnerCheck;
+import io.viewq.cluster.topology.SplitLineage;
+import io.viewq.cluster.topology.Topology;
 import io.viewq.protocol.EncodedEvents;
-import io.viewq.protocol.testing.KnownIssue;
 import io.viewq.protocol.wire.Enqueue;
 import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.protocol.wire.Event;
 import io.viewq.protocol.wire.EventPage;
+import io.viewq.protocol.wire.Failure;
 import io.viewq.protocol.wire.GetTask;
 import io.viewq.protocol.wire.NewTask;
 import io.viewq.protocol.wire.ReadEvents;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
 import io.viewq.protocol.wire.Write;
+import io.viewq.service.Caller;
 import io.viewq.simulator.cluster.Node;
 import io.viewq.simulator.cluster.RunningNode;
 import io.viewq.simulator.core.Trace;
 import io.viewq.simulator.core.World;
 import io.viewq.simulator.directory.DirectoryStory.OldCopies;
 import io.viewq.state.levels.Program;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -42,8 +47,7 @@ final class ForgottenFeedScenariosTest {
   private final OldCopies withoutWest = story.copy();
 
   @Test
-  @KnownIssue("a new site's groups begin in era 0, so both histories mark their events alike")
-  void aCursorSkipsEventsOfASiteThatIsAddedAgain() {
+  void aCursorIsRefusedInASiteThatIsAddedAgain() {
     addWest();
     enqueue("old", 50);
     String cursor = read(ReadEvents.newBuilder()).getNext();
@@ -52,15 +56,16 @@ final class ForgottenFeedScenariosTest {
     addWest();
     enqueue("new", 100);
 
-    EventPage page = read(ReadEvents.newBuilder().setAfter(cursor));
+    Failure gone =
+        ask(Request.newBuilder().setReadEvents(ReadEvents.newBuilder().setAfter(cursor)))
+            .getFailure();
 
-    assertThat(tasksIn(page)).contains("new-99").doesNotContain("new-0");
-    assertThat(tasksIn(read(ReadEvents.newBuilder()))).startsWith("new-0");
+    assertThat(gone.getCode()).isEqualTo(ErrorCode.EVENTS_EXPIRED);
+    assertThat(tasksIn(read(ReadEvents.newBuilder().setAfter(gone.getNext())))).startsWith("new-0");
   }
 
   @Test
-  @KnownIssue("a cursor from an outer site is taken for one whose idle zone has passed inwards")
-  void anAdoptionUndoesEventsAndTheirReaderIsNotTold() {
+  void anAdoptionTellsTheReaderOfTheEventsThatItUndoes() {
     addWest();
     enqueue("site", 1);
     forgetWest();
@@ -75,8 +80,40 @@ final class ForgottenFeedScenariosTest {
     Request.Builder lookUp =
         Request.newBuilder().setGetTask(GetTask.newBuilder().setTask("second-owner-0"));
     assertThat(ask(lookUp).getFailure().getCode()).isEqualTo(ErrorCode.TASK_NOT_FOUND);
-    assertThat(tasksIn(read(ReadEvents.newBuilder().setAfter(seen.getNext()))))
-        .containsExactly("site-0");
+    Failure gone = readAsANodeDoes(seen.getNext()).getFailure();
+    assertThat(gone.getCode()).isEqualTo(ErrorCode.EVENTS_EXPIRED);
+    assertThat(tasksIn(readAsANodeDoes(gone.getNext()).getEvents())).containsExactly("site-0");
+  }
+
+  private Reply readAsANodeDoes(String cursor) {
+    Request.Builder read =
+        Request.newBuilder().setZone(ZONE).setReadEvents(ReadEvents.newBuilder().setAfter(cursor));
+    List<Reply> replies = new ArrayList<>();
+    Caller reader =
+        new Caller() {
+          @Override
+          public void reply(Reply reply) {
+            replies.add(EncodedEvents.decoded(reply));
+          }
+
+          @Override
+          public boolean isGone() {
+            return false;
+          }
+        };
+    Topology map = operator.map();
+    new FormerOwnerCheck(
+            read.build(),
+            reader,
+            map::zones,
+            group -> SplitLineage.of(map, group).eraAboveSecondOwners(),
+            (request, caller) ->
+                caller.reply(
+                    ask(
+                        request.request().getReadEvents().getGroup(),
+                        request.request().toBuilder())))
+        .reply(ask(read));
+    return replies.getFirst();
   }
 
   private void addWest() {
@@ -107,14 +144,17 @@ final class ForgottenFeedScenariosTest {
   }
 
   private Reply ask(Request.Builder request) {
-    int group = operator.map().zones().groupOf(ZONE);
+    return ask(operator.map().zones().groupOf(ZONE), request.setZone(ZONE));
+  }
+
+  private Reply ask(int group, Request.Builder request) {
     RunningNode node =
         machines.inReach().stream()
             .filter(it -> it.groups().contains(group))
             .findFirst()
             .orElseThrow();
     CompletableFuture<Reply> reply = new CompletableFuture<>();
-    ZoneProbes.send(node, group, request.setZone(ZONE), reply::complete);
+    ZoneProbes.send(node, group, request, reply::complete);
     return machines.answer(reply).orElseThrow();
   }
 

@@ -17,7 +17,7 @@ final class EventRanges {
 
   private record Stretch(long mark, long start) {}
 
-  /** Oldest first. Only an operator's recovery or restore adds one. */
+  /** Oldest first. Only a recovery, a restore or a group's own name adds one. */
   private final List<Stretch> all = new ArrayList<>();
 
   /** Returns a number above 0, which is higher for a later era. */
@@ -30,6 +30,16 @@ final class EventRanges {
     if (all.isEmpty() || all.getLast().mark() != mark) {
       all.add(new Stretch(mark, number));
     }
+  }
+
+  /** Returns the number of the first event of any era but the first, or {@link Long#MAX_VALUE}. */
+  long firstAfterRecovery() {
+    for (Stretch stretch : all) {
+      if (eraOf(stretch.mark()) > 0) {
+        return stretch.start();
+      }
+    }
+    return Long.MAX_VALUE;
   }
 
   Place placeBefore(long number) {

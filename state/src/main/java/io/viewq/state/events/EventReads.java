@@ -87,7 +87,12 @@ public record EventReads(EventLog log, LargeResults largeResults) {
     }
     EventPage.Builder page = EventPage.newBuilder();
     if (scope.isPrefix() && place.equals(Place.OLDEST)) {
-      page.setStart(cursorAt(format, scope, splits, unread));
+      // The child may have events from before the split that its parent has lost. A reader without
+      // a place of its own is given those once it has passed the split.
+      page.setStart(
+          log.first() < firstOwn && format == CursorFormat.PROTOBUF
+              ? format.format(scope, new EventCursor.InGroup(Place.ORIGIN))
+              : cursorAt(format, scope, splits, unread));
       if (log.first() > Math.max(firstOwn, EventLog.FIRST) || splits.childrenBeforeLoss() > 0) {
         page.setDroppedAgoMs(0); // A node of 0.4.0 then gives 410, unless the reader is new.
       }
@@ -198,13 +203,15 @@ public record EventReads(EventLog log, LargeResults largeResults) {
       EventPage.Builder page, Scope scope, SplitHistory splits, long from, int limit) {
     Predicate<String> zones = scope.zones();
     WireWriter scratch = new WireWriter();
+    long firstRecovered = log.stretches().firstAfterRecovery();
     int bytes = 0;
     long next = from;
     for (int blocks = 0; next < log.end() && blocks < BLOCKS_PER_PAGE; blocks++) {
       for (BlockReader block = log.blockOf(next); block.next(); ) {
         if (block.number() < from
             || !zones.test(block.zone())
-            || splits.wasSplitOff(block.zone(), block.number())) {
+            || splits.wasSplitOff(block.zone(), block.number())
+            || (block.number() >= firstRecovered && splits.wasGivenBack(block.zone()))) {
           continue;
         } else if (page.getEncodedEventsCount() == limit || bytes >= PAGE_BYTES) {
           return block.number();

@@ -75,6 +75,11 @@ public record Place(long mark, long start, long next, @Nullable Place before) {
     return hasEra() ? EventRanges.eraOf(mark) : 0;
   }
 
+  /** Only a group that has been recovered can be a zone's second owner. */
+  public boolean isInRecoveredEraBelow(long era) {
+    return plain().era() > 0 && plain().era() < era;
+  }
+
   /** Counts the stretches before the last that a cursor may name. */
   int earlierEras() {
     return plain().withEarlier(MOST_BEFORE).size() - 1;

@@ -23,6 +23,14 @@ public record SplitHistory(ZoneSet zones, SplitCounters lineage) {
     return zones.isSplitOff(zone) || zones.isCeded(zone);
   }
 
+  /**
+   * Whether any events of the zone here are a second owner's, and undone. Otherwise a zone passes
+   * to a site only once it has none.
+   */
+  public boolean wasGivenBack(String zone) {
+    return zones.isCeded(zone) && !zones.isSplitOff(zone);
+  }
+
   /** Whether the group is a child that a recovery has started empty. */
   public boolean hasLostInheritance() {
     return lineage.ancestors().isEmpty() && zones.splits().stream().anyMatch(ZoneSplit::isChild);

@@ -11,6 +11,14 @@ public interface ZoneSource {
   /** Returns the share with which the group was founded, which no later map changes. */
   ZoneSet first();
 
+  /**
+   * Returns what tells the group's events from those of a forgotten group that had its number and
+   * era, or 0 if there can be none. No later map changes it.
+   */
+  default long historyName() {
+    return 0;
+  }
+
   /** Returns the share that the map asks for: the same object until there is a newer map. */
   ZoneSet wanted();
 
@@ -40,10 +48,10 @@ public interface ZoneSource {
   void forkBackup(int child, Checkpoint at, Consumer<Changes> childRows);
 
   /**
-   * Whether a recovered directory may for a while have lacked the split with that version. If not,
-   * no group has served its zones since it was made, but the child.
+   * Whether this group, which has lacked the split with that version and has last served in that
+   * era, may have served the split's zones after it was made.
    */
-  default boolean mayHaveForgotten(long splitVersion) {
+  default boolean mayHaveServedAfter(long splitVersion, long servedEra) {
     return true;
   }
 
@@ -57,6 +65,12 @@ public interface ZoneSource {
 
   /** Does the same for the capacities of their locks. */
   void saveCapacities(long position, Consumer<Consumer<SurrenderedCapacity>> capacities);
+
+  /** And for their queues' settings. */
+  default void saveSettings(long position, Consumer<Consumer<SurrenderedQueue>> queues) {}
+
+  /** And for their replies, which the other owner may have too, or make again. */
+  default void saveReplies(long position, Consumer<Consumer<SurrenderedTask>> replies) {}
 
   /** Hears what this replica owns at a position, when it starts and whenever that changes. */
   void owned(long position, ZoneSet share);
