@@ -8,6 +8,6 @@ Found by a model that tested limits.
 
 **Cause.** The budget was asked only before the enqueue began, and each id read a whole run twice. Neither pacing nor `import` counted links.
 
-**Fix.** From level 4, timers look the ids up first, in a [survey](../decisions/bounding-searches.md#wide-enqueues) that outlives the request. At any level, links count in a request's work, and `import` ends a batch at 1,900 links.
+**Fix.** From level 4, timers look the ids up first, in a [survey](../decisions/bounding-searches.md#wide-enqueues) that outlives the request, and link its tasks afterwards. At any level, links count in a request's work, and `import` ends a batch at 1,900 links.
 
 **Test.** `WideEnqueueTest`.

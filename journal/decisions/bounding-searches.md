@@ -3,7 +3,7 @@
 Topic: Tasks and storage
 
 An entry's budget was asked only before an operation began, and timers could undo what a deferred claim had done. From level 4, a search keeps its progress, a kept place lapses, and the look-ups of a wide enqueue are spread over timers.
-The options that were not chosen were judged by reasoning, and not built.
+Unless it says otherwise, the options that were not chosen were judged by reasoning, and not built.
 
 ## Keeping a claim's progress
 
@@ -34,12 +34,16 @@ An enqueue is applied whole or refused whole, and may name 100,000 ids.
 |---|---|
 | A lower limit | It breaks programs that follow the manual |
 | Each deferred copy looks up 2,048 ids | The request would go through the log 49 times, which is 200 MB |
-| Create the tasks unlinked, and let a job link them | A task whose steps are long done would read as blocked after the answer. Reopening, forgetting and the search for cycles would all have to wait for the job |
+| Create the tasks unchecked, and let a job judge and link them | A task whose steps are long done would read as blocked after the answer. Reopening, forgetting and the search for cycles would all have to wait for the job |
 | Link ahead of time to tasks that do not exist yet | It bounds the last entry too, but every walk over links must know of them, and they need a ticket apart from the task's |
-| Timers take the picks out of their runs, and note the finished ones | Chosen. No client can see it, and any copy of the request can use it |
+| Timers take the picks out of their runs, and the last entry makes all links | Built first. On a machine with five times as many busy threads as cores, another zone's claim still waited 5.2 s, and two nodes took themselves for stuck |
+| Timers note what each id stands for, the enqueue goes by those notes, and timers link afterwards | Chosen. On that machine the claim waited 2.2 s, while one in another group waited 1.2 s |
 
-So the last entry still makes all the links. That is bounded by the request's size, not by the budget.
-A deferred call now pauses for a millisecond for each 2 KiB, and goes at once when the survey ends.
+The survey hears of each task that finishes after its look-up, so the enqueue's answer, states and `waiting_for` are exact. Only an outcome that comes while the links are pending reaches its dependants later, as it does for a task with many.
+A survey that has led to a refusal stays, since an enqueue without a session may have missed that answer.
+
+The cost is time: those packs took 102 s there, where the one entry had taken 23 s with its survey. Timers get half of a replica's time, and each retry goes through the log whole. A deferred call now pauses for a millisecond for each KiB, and goes at once when the survey ends.
+The entry that applies the enqueue still reads the request's ids and their notes, so it grows with the request. It looks up anew the ids that were unknown to the survey, and the cancelled ones if the zone has reopened any since.
 
 ## Checks that changed
 

@@ -22,8 +22,8 @@ final class DeferredCalls {
   /** The pause begins at a millisecond, and doubles up to about a quarter of a second. */
   private static final int MOST_DOUBLINGS = 8;
 
-  /** Each copy goes through the log whole, so the largest calls pause for two seconds. */
-  private static final int BYTES_PER_MILLI = 2 << 10;
+  /** Each copy goes through the log whole, so the largest calls pause for four seconds. */
+  private static final int BYTES_PER_MILLI = 1 << 10;
 
   private record Parked(Call call, long untilMillis) {}
 

@@ -28,6 +28,9 @@ record AddedSteps(Key key, AwaitedIds.Verdict verdict, List<String> unlinked, En
     if (waits.allIds().size() > Limits.AWAITED_TASKS) {
       throw Refusal.cannotWait(task.state, FailureCause.TOO_MANY_STEPS);
     }
+    if (tables.pendingLinks().hasAnyIn(task.zone.text())) {
+      return null; // The search for a cycle follows links.
+    }
     AwaitedIds.Verdict verdict = AwaitedIds.ofAdded(ids, task, tables, nowMillis);
     for (Awaited link : before.tasks()) {
       if (verdict.unfinished().contains(link.id()) && isOfEarlierTask(link, task, tables)) {

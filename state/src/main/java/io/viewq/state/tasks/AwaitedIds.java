@@ -1,6 +1,7 @@
 package io.viewq.state.tasks;
 
 import io.viewq.protocol.wire.TaskState;
+import io.viewq.state.tasks.SurveyPart.Note;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -44,12 +45,14 @@ final class AwaitedIds {
 
   private final Tables tables;
   private final String zone;
+  private final Map<String, Note> surveyed;
   private final long nowMillis;
 
   /** What the ids will stand for once the tasks that have been judged are created. */
   private final Map<String, Step> steps = new HashMap<>();
 
-  private AwaitedIds(Tables tables, String zone, long nowMillis) {
+  private AwaitedIds(Tables tables, String zone, Map<String, Note> surveyed, long nowMillis) {
+    this.surveyed = surveyed;
     this.tables = tables;
     this.zone = zone;
     this.nowMillis = nowMillis;
@@ -61,24 +64,19 @@ final class AwaitedIds {
    * @param surveyed the ids that need no look-up
    */
   static List<Verdict> of(
-      LoggedEnqueue enqueue,
-      Map<String, StepSurveys.Finished> surveyed,
-      Tables tables,
-      String zone,
-      long nowMillis)
+      LoggedEnqueue enqueue, Map<String, Note> surveyed, Tables tables, String zone, long nowMillis)
       throws Refusal {
     if (!enqueue.hasSteps()) {
       return List.of();
     }
-    AwaitedIds ids = new AwaitedIds(tables, zone, nowMillis);
-    surveyed.forEach((id, task) -> ids.steps.put(id, new Step(task.state(), task.dueMillis())));
-    return ids.judge(enqueue);
+    return new AwaitedIds(tables, zone, surveyed, nowMillis).judge(enqueue);
   }
 
   /** Judges the ids that an update adds to a task. */
   static Verdict ofAdded(List<String> ids, Task task, Tables tables, long nowMillis)
       throws Refusal {
-    return new AwaitedIds(tables, task.zone.text(), nowMillis).judge(ids, task.survivesCancelled);
+    return new AwaitedIds(tables, task.zone.text(), Map.of(), nowMillis)
+        .judge(ids, task.survivesCancelled);
   }
 
   private List<Verdict> judge(LoggedEnqueue enqueue) throws Refusal {
@@ -109,9 +107,7 @@ final class AwaitedIds {
     List<String> cancelled = new ArrayList<>();
     long dueMillis = NEVER;
     for (String id : new LinkedHashSet<>(after)) {
-      tables.budget().spendOnTask();
-      tables.room().make();
-      Step step = steps.computeIfAbsent(id, this::lookUp);
+      Step step = stepOf(id);
       switch (step.state()) {
         case null -> throw Refusal.notFound().about(id);
         case CANCELLED -> cancelled.add(id);
@@ -123,6 +119,16 @@ final class AwaitedIds {
     return survivesCancelled || cancelled.isEmpty()
         ? new Verdict(unfinished, null, cancelled, dueMillis)
         : new Verdict(List.of(), cancelled.getFirst(), cancelled.subList(0, 1), dueMillis);
+  }
+
+  private Step stepOf(String id) {
+    Note note = surveyed.get(id);
+    if (note != null && !steps.containsKey(id)) {
+      return new Step(note.state(), note.dueMillis());
+    }
+    tables.budget().spendOnTask();
+    tables.room().make();
+    return steps.computeIfAbsent(id, this::lookUp);
   }
 
   private Step lookUp(String id) {

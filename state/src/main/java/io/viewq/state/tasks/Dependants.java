@@ -5,10 +5,12 @@ import io.viewq.protocol.wire.TaskState;
 import io.viewq.rows.Key;
 import io.viewq.rows.Name;
 import io.viewq.state.tasks.Prerequisites.Awaited;
+import io.viewq.state.tasks.SurveyPart.Note;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Map;
 
 /**
  * Links each blocked task to those that it waits for, and passes their outcomes on to it.
@@ -51,26 +53,49 @@ final class Dependants {
     List<Awaited> links = new ArrayList<>(ids.size());
     for (String id : ids) {
       tables.room().make();
-      Task awaited = Invariant.present(tables.find(task.zone, id));
-      if (awaited.dependants == 0) {
-        awaited.dependants = tables.ledger().nextTicket();
-        tables.live().changed(awaited);
-        tables.indexes().noteEmpty(Keys.dependants(awaited.dependants));
-      }
-      tables
-          .indexes()
-          .add(Keys.dependants(awaited.dependants), Rank.ofTicket(task.ticket), task.key);
+      long number = numberOf(Invariant.present(tables.find(task.zone, id)), tables);
+      tables.indexes().add(Keys.dependants(number), Rank.ofTicket(task.ticket), task.key);
       tables.budget().spendOnTask();
-      links.add(new Awaited(id, awaited.dependants));
+      links.add(new Awaited(id, number));
     }
     return links;
+  }
+
+  /** The same, but it leaves the indexes to {@link PendingLinks}, and reads no surveyed task. */
+  List<Awaited> name(Name zone, List<String> ids, Map<String, Note> surveyed) {
+    List<Awaited> links = new ArrayList<>(ids.size());
+    for (String id : ids) {
+      Note note = surveyed.get(id);
+      if (note != null && !note.isFinished()) {
+        links.add(new Awaited(id, note.dependants()));
+      } else {
+        tables.room().make();
+        links.add(new Awaited(id, numberOf(Invariant.present(tables.find(zone, id)), tables)));
+      }
+    }
+    return links;
+  }
+
+  /** Returns an unfinished task's {@link Task#dependants}, which it gives one if it has none. */
+  static long numberOf(Task task, Tables tables) {
+    if (task.dependants == 0) {
+      task.dependants = tables.ledger().nextTicket();
+      tables.live().changed(task);
+      tables.indexes().noteEmpty(Keys.dependants(task.dependants));
+    }
+    return task.dependants;
   }
 
   /** Must hear of each task that is finishing. No row leaves the cache. */
   void noteEnd(Task task, TaskState last, long nowMillis) {
     if (task.prerequisites != null) {
+      boolean mayBeUnlinked = tables.pendingLinks().hasAnyIn(task.zone.text());
+      Rank rank = Rank.ofTicket(task.ticket);
       for (Awaited awaited : task.prerequisites.tasks()) {
-        tables.indexes().remove(Keys.dependants(awaited.dependants()), Rank.ofTicket(task.ticket));
+        Key index = Keys.dependants(awaited.dependants());
+        if (!mayBeUnlinked || tables.indexes().contains(index, rank)) {
+          tables.indexes().remove(index, rank);
+        }
         if (doLinksTakeSteps) {
           tables.budget().takeStep();
         }
@@ -79,6 +104,7 @@ final class Dependants {
     }
     tables.earlierSteps().noteEnd(task, nowMillis);
     if (task.dependants != 0) {
+      tables.surveys().noteEnd(tables, task, last, nowMillis);
       String cancelledId = last == TaskState.CANCELLED ? task.id() : null;
       Rank alarm =
           tables.budget().version().isAtLeast(LogVersion.V8)
@@ -131,7 +157,7 @@ final class Dependants {
     settle(nowMillis);
   }
 
-  /** Returns whether the steps were enough for all its dependants, which come oldest first. */
+  /** Returns whether it has reached all its dependants, which come oldest first. */
   private boolean passOn(Cascade cascade, long nowMillis) {
     Name actor = tables.events().actAs(Name.ofOptional(cascade.by()));
     Key index = Keys.dependants(cascade.dependants());
@@ -159,6 +185,6 @@ final class Dependants {
       }
     }
     tables.events().actAs(actor);
-    return link == null;
+    return link == null && !tables.pendingLinks().hasAnyIn(cascade.zone());
   }
 }

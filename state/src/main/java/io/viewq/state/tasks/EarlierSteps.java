@@ -51,7 +51,7 @@ record EarlierSteps(Tables tables) {
     return earlierOf(finished.deadlineMillis(), finished.task().stepsAlarm);
   }
 
-  private static long earlierOf(long millis, @Nullable Rank alarm) {
+  static long earlierOf(long millis, @Nullable Rank alarm) {
     return alarm == null ? millis : Math.min(millis, alarm.value());
   }
 

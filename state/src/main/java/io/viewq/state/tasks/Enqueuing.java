@@ -8,19 +8,25 @@ import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.TaskState;
 import io.viewq.rows.Key;
 import io.viewq.rows.Name;
-import io.viewq.state.tasks.StepSurveys.Finished;
+import io.viewq.state.tasks.SurveyPart.Note;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Applies one {@code enqueue} after another. */
 final class Enqueuing {
   /** An enqueue of this many tasks is taken for a load, which devices will not keep up with. */
   private static final int BULK_TASKS = 500;
+
+  /** Linking to a task that is at hand takes a fraction of the time of finding one. */
+  private static final int LINKS_PER_LOOK_UP = 4;
+
+  /** What a wide enqueue's survey knows, and the ids of its tasks that are yet to be linked. */
+  private record Wide(Map<String, Note> surveyed, List<String> unlinked) {}
 
   private final Tables tables;
   private final Lifecycle lifecycle;
@@ -45,12 +51,10 @@ final class Enqueuing {
           Reply.newBuilder().setEnqueued(Enqueued.newBuilder().setLabelChanged(true)).build());
     } else if (mayReopenBlocked(enqueue)) {
       return false;
+    } else if (enqueue.hasSteps() && version().isAtLeast(LogVersion.V9)) {
+      return addTasksWithSteps(enqueue);
     } else {
-      Map<String, Finished> surveyed = enqueue.hasSteps() ? surveyIfWide(enqueue) : Map.of();
-      if (surveyed == null) {
-        return false;
-      }
-      addTasks(enqueue, surveyed);
+      addTasks(enqueue, null);
     }
     return true;
   }
@@ -82,21 +86,37 @@ final class Enqueuing {
     return false;
   }
 
-  /** Returns null if the enqueue must wait for its {@linkplain StepSurveys survey}. */
-  private @Nullable Map<String, Finished> surveyIfWide(LoggedEnqueue enqueue) {
-    if (!version().isAtLeast(LogVersion.V9)) {
-      return Map.of();
-    }
+  /** Returns false if it is wide, and must wait for its {@linkplain StepSurveys survey}. */
+  private boolean addTasksWithSteps(LoggedEnqueue enqueue) throws Refusal {
     Set<String> awaited = new LinkedHashSet<>();
+    long links = 0;
     for (LoggedTask given = enqueue.tasks(); given.next(); ) {
-      awaited.addAll(given.after());
+      List<String> after = given.after();
+      awaited.addAll(after);
+      links += after.size();
     }
-    return awaited.size() <= tables.budget().workPerSearch()
-        ? Map.of()
-        : tables.surveys().take(tables, zone, List.copyOf(awaited), nowMillis);
+    if (Math.max(awaited.size(), links / LINKS_PER_LOOK_UP) <= tables.budget().workPerSearch()) {
+      addTasks(enqueue, null);
+      return true;
+    }
+    List<String> ids = List.copyOf(awaited);
+    long hash = StepSurveys.hashOf(ids);
+    if (!tables.surveys().prepare(tables, zone, hash, ids, nowMillis)
+        || tables.bulk().hasRecallIn(zone.text())
+        || !tables.pendingLinks().hasRoomIn(zone)) {
+      return false;
+    }
+    Wide wide = new Wide(tables.surveys().read(tables, zone, hash, nowMillis), new ArrayList<>());
+    addTasks(enqueue, wide);
+    tables.surveys().end(tables, zone, hash);
+    if (!wide.unlinked().isEmpty()) {
+      tables.pendingLinks().add(zone, wide.unlinked());
+    }
+    return true;
   }
 
-  private void addTasks(LoggedEnqueue enqueue, Map<String, Finished> surveyed) throws Refusal {
+  private void addTasks(LoggedEnqueue enqueue, @Nullable Wide wide) throws Refusal {
+    Map<String, Note> surveyed = wide == null ? Map.of() : wide.surveyed();
     List<AwaitedIds.Verdict> plan =
         AwaitedIds.of(enqueue, surveyed, tables, zone.text(), nowMillis);
     Set<String> reserved = reservedIds(enqueue);
@@ -131,7 +151,8 @@ final class Enqueuing {
             enqueue,
             new Task(key, queue),
             given,
-            plan.isEmpty() ? AwaitedIds.Verdict.FREE : plan.get(given.index()));
+            plan.isEmpty() ? AwaitedIds.Verdict.FREE : plan.get(given.index()),
+            wide);
       }
     }
     if (label != null) {
@@ -162,7 +183,7 @@ final class Enqueuing {
 
   /** Returns whether the id is taken, and has then written the answer for its task. */
   private boolean answerIfTaken(
-      LoggedEnqueue enqueue, Key key, IdUse use, LoggedTask given, Map<String, Finished> surveyed) {
+      LoggedEnqueue enqueue, Key key, IdUse use, LoggedTask given, Map<String, Note> surveyed) {
     if (!version().isAtLeast(LogVersion.V8)) {
       return answerAtLevel2(enqueue, key, use, given);
     } else if (use.live() != null && use.state() == TaskState.CANCELLED) {
@@ -172,10 +193,8 @@ final class Enqueuing {
     if (use.isFreeFor(enqueue)) {
       return false;
     }
-    Predicate<String> isCompleted =
-        id -> surveyed.get(id) instanceof Finished step && !step.isCancelled();
     boolean differs =
-        new RepeatCheck(tables, nowMillis).differs(use.task(), enqueue.queue(), given, isCompleted);
+        new RepeatCheck(tables, nowMillis).differs(use.task(), enqueue.queue(), given, surveyed);
     return answerAsTaken(key, use, differs);
   }
 
@@ -200,7 +219,11 @@ final class Enqueuing {
   }
 
   private void create(
-      LoggedEnqueue enqueue, Task task, LoggedTask given, AwaitedIds.Verdict after) {
+      LoggedEnqueue enqueue,
+      Task task,
+      LoggedTask given,
+      AwaitedIds.Verdict after,
+      @Nullable Wide wide) {
     ByteString payload = given.payload();
     tables.ledger().idImitated |= given.looksMadeUp();
     task.priority = given.priority();
@@ -226,8 +249,16 @@ final class Enqueuing {
     lifecycle.catchUpWithCauses(zone, after, nowMillis);
     if (after.isFree()) {
       lifecycle.create(task, arrival, nowMillis);
+    } else if (wide == null) {
+      lifecycle.createBlocked(task, arrival, after, lifecycle.dependants()::link, nowMillis);
     } else {
-      lifecycle.createBlocked(task, arrival, after, nowMillis);
+      lifecycle.createBlocked(
+          task,
+          arrival,
+          after,
+          (_, ids) -> lifecycle.dependants().name(zone, ids, wide.surveyed()),
+          nowMillis);
+      wide.unlinked().add(task.id());
     }
   }
 

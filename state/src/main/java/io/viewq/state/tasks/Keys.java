@@ -20,6 +20,7 @@ final class Keys {
   static final Key BRANCH_CENSUS = Key.tagged(0x51).build();
   static final Key JOB_CENSUS = Key.tagged(0x60).build();
   static final Key SURVEY_CENSUS = Key.tagged(0x5C).build();
+  static final Key PENDING_LINKS_CENSUS = Key.tagged(0x68).build();
 
   static final Key ARCHIVE_HEAD = Key.tagged(0x0C).build();
   static final Key FINISHING_SPACE = Key.tagged(0x1F).build();
@@ -87,6 +88,15 @@ final class Keys {
   /** One of the {@link StepSurveys}. */
   static Key survey(int slot) {
     return Key.tagged(0x5D).number(slot).build();
+  }
+
+  static Key pendingLinks(Name zone) {
+    return Key.tagged(0x69).text(zone.text()).build();
+  }
+
+  /** The index of the zones that have {@link PendingLinks}. */
+  static Key pendingLinksInTurn() {
+    return Key.tagged(0x6A).build();
   }
 
   static Key surveyPart(int slot, int part) {

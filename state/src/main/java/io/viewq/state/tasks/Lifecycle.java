@@ -5,6 +5,9 @@ import io.viewq.protocol.wire.Event.Kind;
 import io.viewq.protocol.wire.TaskState;
 import io.viewq.rows.Key;
 import io.viewq.rows.Name;
+import io.viewq.state.tasks.Prerequisites.Awaited;
+import java.util.List;
+import java.util.function.BiFunction;
 import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -65,16 +68,24 @@ final class Lifecycle {
     return !tables.bulk().hasAny() || new BulkChanges(tables, this, nowMillis).catchUp(task);
   }
 
-  /** Creates a task that waits for others, or is cancelled at once because one of them was. */
-  void createBlocked(Task task, Arrival arrival, AwaitedIds.Verdict after, long nowMillis) {
-
+  /**
+   * Creates a task that waits for others, or is cancelled at once because one of them was.
+   *
+   * @param link is {@link Dependants#link}, or leaves that to {@link PendingLinks}
+   */
+  void createBlocked(
+      Task task,
+      Arrival arrival,
+      AwaitedIds.Verdict after,
+      BiFunction<Task, List<String>, List<Awaited>> link,
+      long nowMillis) {
     tables.recentKeys().note(task.key);
     events.record(task, Kind.ENQUEUED, nowMillis);
     task.ticket = tables.ledger().nextTicket();
     task.state = TaskState.BLOCKED;
     noteArrival(task);
     task.prerequisites =
-        new Prerequisites(dependants.link(task, after.unfinished()), arrival.delayMillis());
+        new Prerequisites(link.apply(task, after.unfinished()), arrival.delayMillis());
     tables.live().attach(task, arrival.payload());
     indexing.place(task, nowMillis);
     if (after.cancelled() == null) {
@@ -87,7 +98,7 @@ final class Lifecycle {
 
   /** In the feed, a recalled task's cancellation comes before what it does to a new dependant. */
   void catchUpWithCauses(Name zone, AwaitedIds.Verdict after, long nowMillis) {
-    for (int i = 0; i < after.causes().size(); i++) {
+    for (int i = 0; i < after.causes().size() && tables.bulk().hasAny(); i++) {
       Task recalled = tables.find(zone, after.causes().get(i));
       if (recalled != null) {
         catchUp(recalled, nowMillis);

@@ -4,13 +4,13 @@ import com.dynatrace.hash4j.hashing.Hashing;
 import com.google.protobuf.ByteString;
 import io.viewq.protocol.wire.TaskState;
 import io.viewq.state.hashing.JsonMeaning;
+import io.viewq.state.tasks.SurveyPart.Note;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -69,9 +69,9 @@ public record RepeatCheck(Tables tables, long nowMillis) {
   /**
    * Takes the task that has the id, finished or not. Any row may leave the cache.
    *
-   * @param isCompleted spares it the look-up of some steps
+   * @param surveyed the steps that need no look-up
    */
-  boolean differs(Task stored, String queue, LoggedTask given, Predicate<String> isCompleted) {
+  boolean differs(Task stored, String queue, LoggedTask given, Map<String, Note> surveyed) {
     tables.budget().spendOnBytes(LOOK_UP_BYTES);
     return !(queue.equals(stored.queue.text()) || queue.equals(stored.firstQueue))
         || !given.hasLocks(stored.allLocks())
@@ -79,8 +79,8 @@ public record RepeatCheck(Tables tables, long nowMillis) {
         || (given.hasAfter() && given.survivesCancelled() != stored.survivesCancelled)
         || hasOtherContents(stored, given)
         || leavesOutAwaited(stored, given.after())
-        || waitsForMore(stored, given, isCompleted)
-        || goesAheadOfStep(stored, given.after(), isCompleted);
+        || waitsForMore(stored, given, surveyed)
+        || goesAheadOfStep(stored, given.after(), surveyed);
   }
 
   private boolean hasOtherContents(Task stored, LoggedTask given) {
@@ -110,11 +110,10 @@ public record RepeatCheck(Tables tables, long nowMillis) {
     return !named.containsAll(stored.prerequisites.ids());
   }
 
-  private boolean waitsForMore(Task stored, LoggedTask given, Predicate<String> isCompleted) {
+  private boolean waitsForMore(Task stored, LoggedTask given, Map<String, Note> surveyed) {
     EnqueuedWaits waits = stored.waits != null ? stored.waits : EnqueuedWaits.NONE;
     if (stored.digest == NO_DIGEST || !waits.areAllKnown()) {
-      return stored.state != TaskState.CANCELLED
-          && hasPassedOver(stored, given.after(), isCompleted);
+      return stored.state != TaskState.CANCELLED && hasPassedOver(stored, given.after(), surveyed);
     }
     return given.delayMillis() > waits.delayMillis()
         || !new HashSet<>(waits.allIds()).containsAll(given.after());
@@ -124,7 +123,7 @@ public record RepeatCheck(Tables tables, long nowMillis) {
    * Whether an id that the task has waited for now belongs to another, unfinished one: a step that
    * was reopened, or forgotten and made anew. Level 3 compares only the ids.
    */
-  private boolean goesAheadOfStep(Task stored, List<String> after, Predicate<String> isCompleted) {
+  private boolean goesAheadOfStep(Task stored, List<String> after, Map<String, Note> surveyed) {
     if (after.isEmpty()
         || !tables.budget().version().isAtLeast(LogVersion.V9)
         || stored.state == TaskState.CANCELLED
@@ -136,9 +135,17 @@ public record RepeatCheck(Tables tables, long nowMillis) {
       stored.prerequisites.tasks().forEach(link -> links.put(link.id(), link.dependants()));
     }
     for (String id : after) {
+      // This very request may have reopened one that was surveyed as cancelled.
+      Note note = surveyed.get(id);
+      if (note != null && note.state() != TaskState.CANCELLED) {
+        if (!note.isFinished() && !Objects.equals(links.get(id), note.dependants())) {
+          return true;
+        }
+        continue;
+      }
       tables.room().make();
       tables.budget().spendOnTask();
-      Task step = isCompleted.test(id) ? null : tables.peek(Keys.task(stored.zone, id));
+      Task step = tables.peek(Keys.task(stored.zone, id));
       if (step != null
           && !Objects.equals(links.get(id), step.dependants)
           && !tables.states().isCancelledByRecall(step)) {
@@ -152,11 +159,13 @@ public record RepeatCheck(Tables tables, long nowMillis) {
    * Level 2 dropped each id from a task's row once that step was completed. So all that can be told
    * is whether the task goes ahead of a step that is not.
    */
-  private boolean hasPassedOver(Task stored, List<String> after, Predicate<String> isCompleted) {
+  private boolean hasPassedOver(Task stored, List<String> after, Map<String, Note> surveyed) {
     Set<String> awaited =
         stored.prerequisites == null ? Set.of() : Set.copyOf(stored.prerequisites.ids());
     for (String id : after) {
-      if (!awaited.contains(id) && !isCompleted.test(id)) {
+      Note note = surveyed.get(id);
+      boolean isCompleted = note != null && note.state() == TaskState.COMPLETED;
+      if (!awaited.contains(id) && !isCompleted) {
         tables.room().make();
         tables.budget().spendOnTask();
         TaskState state = IdUse.of(Keys.task(stored.zone, id), tables, nowMillis).state();

@@ -11,22 +11,21 @@ import io.viewq.rows.RowReader;
 import io.viewq.rows.RowWriter;
 import io.viewq.rows.Rows;
 import io.viewq.rows.Table;
+import io.viewq.state.tasks.SurveyPart.Note;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Looks up the ids that a <em>wide</em> enqueue awaits, over many entries, from level 4. It can
  * name 100,000, and each may take a read of a whole run, or of a block of finished tasks.
  *
- * <p>The enqueue is deferred while timers go through its <em>survey</em>. That takes the unfinished
- * tasks out of their runs, and notes what has become of the finished ones. No client can see
- * either. So the enqueue is still applied in one entry, or refused whole, but finds all that it
- * needs at hand. A survey belongs to its zone and ids, so it serves any copy of the request, from
- * any node.
+ * <p>The enqueue is deferred while timers go through its <em>survey</em>, which notes what each id
+ * stands for, and hears of the tasks that finish afterwards. No client can see that. The enqueue is
+ * then applied in one entry, or refused whole, without reading those tasks, and leaves {@link
+ * PendingLinks}. A survey belongs to its zone and ids, so it serves any copy of the request.
  */
 final class StepSurveys {
   /** A survey whose enqueue does not come again is dropped after this time. */
@@ -40,15 +39,10 @@ final class StepSurveys {
   /** Each timer message looks up one part. */
   private static final int MOST_IDS_PER_PART = 512;
 
-  /** What was true of a finished task, and stays so until that deadline unless it is reopened. */
-  record Finished(String id, boolean isCancelled, long deadlineMillis, long dueMillis) {
-    TaskState state() {
-      return isCancelled ? TaskState.CANCELLED : TaskState.COMPLETED;
-    }
-  }
+  private static final int ENDS_PER_PART = 128;
 
-  /** Some ids that are yet to be looked up, or else those of them that had finished. */
-  private record Part(List<String> ids, List<Finished> finished) {}
+  /** A survey that has heard of more finished tasks is void. It may itself name 100,000. */
+  private static final int MOST_ENDS = 256 << 10;
 
   private static final class Survey {
     int slot;
@@ -57,75 +51,139 @@ final class StepSurveys {
     int parts;
     int partsDone;
 
-    /** When its last part was looked up. The one for which that is longest ago goes next. */
-    long advancedMillis;
+    /** How many tasks with dependants have finished in its zone. Their parts follow the others. */
+    int ends;
+
+    /** When it was last advanced or used. The one for which that is longest ago goes next. */
+    long touchedMillis;
 
     /** Whether the zone has reopened any id since it began. */
     boolean hasReopened;
 
+    /** Whether its enqueue has been refused. It then stays only until its room is needed. */
+    boolean isSpent;
+
     boolean isDone() {
       return partsDone == parts;
+    }
+
+    boolean isVoid() {
+      return ends > MOST_ENDS;
+    }
+
+    int allParts() {
+      return parts + Math.ceilDiv(Math.min(ends, MOST_ENDS), ENDS_PER_PART);
+    }
+
+    long dueMillis() {
+      return isDone() && !isVoid() ? touchedMillis + KEPT_MILLIS : 0;
     }
   }
 
   private final Rows<Survey> surveys;
-  private final Rows<Part> parts;
+  private final Rows<SurveyPart> parts;
 
   StepSurveys(RowCache cache) {
     surveys = cache.countedRows(Table.ROWS, new SurveyCodec(), Keys.SURVEY_CENSUS);
-    parts = cache.rows(Table.ROWS, new PartCodec());
+    parts = cache.rows(Table.ROWS, new SurveyPart.Codec());
+  }
+
+  /** If two lists share it, one gets true notes of other ids, and looks its own up as usual. */
+  static long hashOf(List<String> ids) {
+    HashStream64 hash = Hashing.komihash5_0().hashStream();
+    ids.forEach(hash::putString);
+    return hash.getAsLong();
   }
 
   /**
-   * Ends the survey of those ids, and returns the finished tasks of which it still knows. If it is
-   * not done, it begins or advances it instead, and returns null. Any row may leave the cache.
+   * Returns whether the survey of those ids is done. If not, it begins or advances it. Any row may
+   * leave the cache, here and in the next two.
    */
-  @Nullable Map<String, Finished> take(Tables tables, Name zone, List<String> ids, long nowMillis) {
-    long hash = hashOf(ids);
-    List<Survey> inZone = all().stream().filter(it -> it.zone.equals(zone)).toList();
-    Survey survey = inZone.stream().filter(it -> it.hash == hash).findAny().orElse(null);
+  boolean prepare(Tables tables, Name zone, long hash, List<String> ids, long nowMillis) {
+    Survey survey = find(zone, hash);
     if (survey == null) {
-      if (inZone.size() < MOST_PER_ZONE && surveys.count() < MOST_SURVEYS) {
+      if (makeRoomIn(tables, zone)) {
         begin(tables, zone, hash, ids, nowMillis);
       }
-      return null;
-    } else if (!survey.isDone()) {
+      return false;
+    } else if (survey.dueMillis() == 0) {
       advance(tables, survey, nowMillis);
-      return null;
+      return false;
+    }
+    survey.touchedMillis = nowMillis;
+    save(survey);
+    return true;
+  }
+
+  /** Returns what a survey that is done still knows. No recall may be running in its zone. */
+  Map<String, Note> read(Tables tables, Name zone, long hash, long nowMillis) {
+    Survey survey = Linked.row(find(zone, hash), Keys.SURVEY_CENSUS);
+    survey.isSpent = true;
+    save(survey);
+    Map<String, Note> known = HashMap.newHashMap(survey.parts * MOST_IDS_PER_PART);
+    for (int part = 0; part < survey.allParts(); part++) {
+      tables.room().make();
+      for (Note note : partOf(survey, part).notes()) {
+        if (part < survey.parts) {
+          known.put(note.id(), note);
+        } else {
+          known.computeIfPresent(
+              note.id(),
+              (_, earlier) -> earlier.dependants() == note.dependants() ? note : earlier);
+        }
+      }
     }
     long forgettingMillis = tables.finished().forgettingMillisAt(nowMillis);
-    Map<String, Finished> known = new HashMap<>();
-    end(
-        tables,
-        survey,
-        task -> {
-          if (forgettingMillis < task.deadlineMillis()
-              && !(task.isCancelled() && survey.hasReopened)) {
-            known.put(task.id(), task);
-          }
-        });
+    known
+        .values()
+        .removeIf(
+            note ->
+                note.deadlineMillis() <= forgettingMillis
+                    || (note.state() == TaskState.CANCELLED && survey.hasReopened));
     return known;
+  }
+
+  /** Follows the enqueue that has {@linkplain #read read} it, unless that was refused. */
+  void end(Tables tables, Name zone, long hash) {
+    drop(tables, Linked.row(find(zone, hash), Keys.SURVEY_CENSUS));
+  }
+
+  /** Must hear of each finishing task that has {@link Task#dependants}. No row leaves the cache. */
+  void noteEnd(Tables tables, Task task, TaskState last, long nowMillis) {
+    for (Survey survey : in(task.zone)) {
+      if (survey.ends < MOST_ENDS) {
+        int part = survey.parts + survey.ends / ENDS_PER_PART;
+        List<Note> notes = new ArrayList<>();
+        if (survey.ends % ENDS_PER_PART > 0) {
+          notes.addAll(partOf(survey, part).notes());
+        }
+        long deadlineMillis = tables.finished().deadlineFrom(nowMillis);
+        long dueMillis = EarlierSteps.earlierOf(deadlineMillis, task.stepsAlarm);
+        notes.add(new Note(task.id(), last, task.dependants, deadlineMillis, dueMillis));
+        parts.put(Keys.surveyPart(survey.slot, part), new SurveyPart(List.of(), notes));
+      }
+      survey.ends++;
+      save(survey);
+    }
   }
 
   /** Must hear of each cancelled id that is given to a new task. */
   void noteReopened(Name zone) {
-    for (Survey survey : all()) {
-      if (survey.zone.equals(zone) && !survey.hasReopened) {
-        survey.hasReopened = true;
-        save(survey);
-      }
+    for (Survey survey : in(zone)) {
+      survey.hasReopened = true;
+      save(survey);
     }
   }
 
   boolean isRunningIn(String zone) {
-    return all().stream().anyMatch(it -> !it.isDone() && it.zone.text().equals(zone));
+    return in(Name.of(zone)).stream().anyMatch(survey -> !survey.isDone());
   }
 
   /** Returns when {@link #advanceOne} will have work. */
   long nextMillis() {
     long millis = Long.MAX_VALUE;
     for (Survey survey : all()) {
-      millis = Math.min(millis, dueMillisOf(survey));
+      millis = Math.min(millis, survey.dueMillis());
     }
     return millis;
   }
@@ -134,20 +192,28 @@ final class StepSurveys {
   void advanceOne(Tables tables, long nowMillis) {
     Survey next = null;
     for (Survey survey : all()) {
-      if (dueMillisOf(survey) <= nowMillis
-          && (next == null || survey.advancedMillis < next.advancedMillis)) {
+      if (survey.dueMillis() <= nowMillis
+          && (next == null || survey.touchedMillis < next.touchedMillis)) {
         next = survey;
       }
     }
-    if (next != null && next.isDone()) {
-      end(tables, next, _ -> {});
-    } else if (next != null) {
+    if (next != null) {
       advance(tables, next, nowMillis);
     }
   }
 
-  private static long dueMillisOf(Survey survey) {
-    return survey.isDone() ? survey.advancedMillis + KEPT_MILLIS : 0;
+  private boolean makeRoomIn(Tables tables, Name zone) {
+    boolean isZoneFull = in(zone).size() >= MOST_PER_ZONE;
+    if (!isZoneFull && surveys.count() < MOST_SURVEYS) {
+      return true;
+    }
+    for (Survey survey : isZoneFull ? in(zone) : all()) {
+      if (survey.isSpent) {
+        drop(tables, survey);
+        return true;
+      }
+    }
+    return false;
   }
 
   private void begin(Tables tables, Name zone, long hash, List<String> ids, long nowMillis) {
@@ -157,45 +223,51 @@ final class StepSurveys {
     }
     survey.zone = zone;
     survey.hash = hash;
-    survey.advancedMillis = nowMillis;
+    survey.touchedMillis = nowMillis;
     int size = Math.min(MOST_IDS_PER_PART, tables.budget().workPerSearch());
     for (int from = 0; from < ids.size(); from += size) {
       tables.room().make();
       List<String> some = List.copyOf(ids.subList(from, Math.min(ids.size(), from + size)));
-      parts.create(Keys.surveyPart(survey.slot, survey.parts++), new Part(some, List.of()));
+      parts.create(Keys.surveyPart(survey.slot, survey.parts++), new SurveyPart(some, List.of()));
     }
     surveys.create(Keys.survey(survey.slot), survey);
   }
 
   private void advance(Tables tables, Survey survey, long nowMillis) {
-    Key key = Keys.surveyPart(survey.slot, survey.partsDone);
-    List<Finished> finished = new ArrayList<>();
-    for (String id : Linked.row(parts.get(key), key).ids()) {
+    if (survey.isDone() || survey.isVoid()) {
+      drop(tables, survey);
+      return;
+    }
+    List<Note> notes = new ArrayList<>();
+    for (String id : partOf(survey, survey.partsDone).ids()) {
       tables.room().make();
       tables.budget().spendOnTask();
-      Key task = Keys.task(survey.zone, id);
-      FinishedTask found =
-          tables.find(task) != null ? null : tables.finished().lookUp(task, 0, nowMillis);
-      if (found != null) {
-        boolean isCancelled = found.task().state == TaskState.CANCELLED;
-        finished.add(
-            new Finished(id, isCancelled, found.deadlineMillis(), EarlierSteps.dueMillisOf(found)));
+      Key key = Keys.task(survey.zone, id);
+      Task task = tables.find(key);
+      FinishedTask ended = task != null ? null : tables.finished().lookUp(key, 0, nowMillis);
+      if (task != null) {
+        notes.add(Note.ofUnfinished(id, Dependants.numberOf(task, tables)));
+      } else if (ended != null) {
+        long dueMillis = EarlierSteps.dueMillisOf(ended);
+        notes.add(new Note(id, ended.task().state, 0, ended.deadlineMillis(), dueMillis));
       }
     }
-    parts.put(key, new Part(List.of(), finished));
-    survey.partsDone++;
-    survey.advancedMillis = nowMillis;
+    parts.put(Keys.surveyPart(survey.slot, survey.partsDone++), new SurveyPart(List.of(), notes));
+    survey.touchedMillis = nowMillis;
     save(survey);
   }
 
-  private void end(Tables tables, Survey survey, Consumer<Finished> visitor) {
-    for (int part = 0; part < survey.parts; part++) {
+  private void drop(Tables tables, Survey survey) {
+    for (int part = 0; part < survey.allParts(); part++) {
       tables.room().make();
-      Key key = Keys.surveyPart(survey.slot, part);
-      Linked.row(parts.get(key), key).finished().forEach(visitor);
-      parts.delete(key);
+      parts.delete(Keys.surveyPart(survey.slot, part));
     }
     surveys.delete(keyOfCached(survey));
+  }
+
+  private SurveyPart partOf(Survey survey, int part) {
+    Key key = Keys.surveyPart(survey.slot, part);
+    return Linked.row(parts.get(key), key);
   }
 
   private void save(Survey survey) {
@@ -207,6 +279,15 @@ final class StepSurveys {
     Key key = Keys.survey(survey.slot);
     Linked.row(surveys.get(key), key);
     return key;
+  }
+
+  private @Nullable Survey find(Name zone, long hash) {
+    return in(zone).stream().filter(survey -> survey.hash == hash).findAny().orElse(null);
+  }
+
+  private List<Survey> in(Name zone) {
+    List<Survey> all = all();
+    return all.isEmpty() ? all : all.stream().filter(it -> it.zone.equals(zone)).toList();
   }
 
   /** There is nearly always none, and then it looks nothing up. */
@@ -224,13 +305,6 @@ final class StepSurveys {
     return all;
   }
 
-  /** If two lists share it, one gets true notes of other ids, and looks its own up as usual. */
-  private static long hashOf(List<String> ids) {
-    HashStream64 hash = Hashing.komihash5_0().hashStream();
-    ids.forEach(hash::putString);
-    return hash.getAsLong();
-  }
-
   private static final class SurveyCodec implements RowCodec<Survey> {
     @Override
     public void write(Survey survey, RowWriter out) {
@@ -239,8 +313,10 @@ final class StepSurveys {
           .fixed(survey.hash)
           .unsigned(survey.parts)
           .unsigned(survey.partsDone)
-          .unsigned(survey.advancedMillis)
-          .flag(survey.hasReopened);
+          .unsigned(survey.ends)
+          .unsigned(survey.touchedMillis)
+          .flag(survey.hasReopened)
+          .flag(survey.isSpent);
     }
 
     @Override
@@ -251,43 +327,16 @@ final class StepSurveys {
       survey.hash = in.fixed();
       survey.parts = in.unsignedInt();
       survey.partsDone = in.upTo(survey.parts);
-      survey.advancedMillis = in.unsigned();
+      survey.ends = in.unsignedInt();
+      survey.touchedMillis = in.unsigned();
       survey.hasReopened = in.flag();
+      survey.isSpent = in.flag();
       return survey;
     }
 
     @Override
     public int heapBytes(Survey survey) {
       return 128 + survey.zone.length();
-    }
-  }
-
-  private static final class PartCodec implements RowCodec<Part> {
-    @Override
-    public void write(Part part, RowWriter out) {
-      out.unsigned(part.ids().size());
-      part.ids().forEach(out::text);
-      out.unsigned(part.finished().size());
-      for (Finished task : part.finished()) {
-        out.text(task.id())
-            .flag(task.isCancelled())
-            .unsigned(task.deadlineMillis())
-            .unsigned(task.dueMillis());
-      }
-    }
-
-    @Override
-    public Part read(Key key, RowReader in) {
-      return new Part(
-          in.list(RowReader::text),
-          in.list(_ -> new Finished(in.text(), in.flag(), in.unsigned(), in.unsigned())));
-    }
-
-    @Override
-    public int heapBytes(Part part) {
-      return 64
-          + part.ids().stream().mapToInt(id -> 48 + id.length()).sum()
-          + part.finished().stream().mapToInt(task -> 88 + task.id().length()).sum();
     }
   }
 }

@@ -28,6 +28,7 @@ record Tables(
     Locks locks,
     Jobs jobs,
     StepSurveys surveys,
+    PendingLinks pendingLinks,
     Tags tags,
     BulkOperations bulk,
     HeapRoom room) {
@@ -74,6 +75,7 @@ record Tables(
         new Locks(room, lockRows, indexes, live, queues, offers, ledger, budget),
         new Jobs(cache, indexes),
         new StepSurveys(cache),
+        new PendingLinks(cache, indexes),
         new Tags(cache, indexes, ledger),
         new BulkOperations(cache.store(), indexes),
         room);

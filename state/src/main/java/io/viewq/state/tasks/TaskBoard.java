@@ -377,16 +377,18 @@ public final class TaskBoard {
     return purge == null ? Long.MAX_VALUE : purge.dueMillis();
   }
 
-  /**
-   * Whether {@link #runTimers} has any {@link Job}, or one of the {@link StepSurveys}, to carry on.
-   */
+  /** Whether {@link #runTimers} has any {@link Job}, or work for a wide enqueue, to carry on. */
   public boolean hasJobs() {
-    return !tables.jobs().isEmpty() || tables.surveys().nextMillis() == 0;
+    return !tables.jobs().isEmpty()
+        || tables.surveys().nextMillis() == 0
+        || !tables.pendingLinks().isEmpty();
   }
 
-  /** Whether an enqueue in the zone may be waiting for one of the {@link StepSurveys}. */
+  /**
+   * Whether an enqueue in the zone may be waiting for {@link StepSurveys} or {@link PendingLinks}.
+   */
   public boolean isSurveying(String zone) {
-    return tables.surveys().isRunningIn(zone);
+    return tables.surveys().isRunningIn(zone) || tables.pendingLinks().hasAnyIn(zone);
   }
 
   /** Counts the running updates that may change some of the same tasks as that selection. */

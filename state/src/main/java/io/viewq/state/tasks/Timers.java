@@ -44,6 +44,7 @@ final class Timers {
         || overdueEvents.areWaiting()
         || tables.ledger().wallClock.isForgotten()
         || tables.formerZones().hasAnyToDrop()
+        || !tables.pendingLinks().isEmpty()
         || !tables.jobs().isEmpty()) {
       return 0;
     }
@@ -128,6 +129,7 @@ final class Timers {
     new KeptLocks(tables, nowMillis).answerSome();
     tables.locks().reopenSome();
     tables.earlierSteps().answerSome(nowMillis);
+    tables.pendingLinks().linkSome(tables);
     tables.surveys().advanceOne(tables, nowMillis);
     tables.finished().dropExpired(nowMillis);
     Purge purge = tables.ledger().purge;

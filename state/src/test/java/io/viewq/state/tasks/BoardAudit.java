@@ -304,7 +304,11 @@ final class BoardAudit {
     expect(!task.prerequisites.tasks().isEmpty(), "a task is blocked by none", task.key);
     for (Prerequisites.Awaited link : task.prerequisites.tasks()) {
       Key index = Keys.dependants(link.dependants());
-      expect(tables.indexes().contains(index, Rank.ofTicket(task.ticket)), "no link to", link);
+      expect(
+          tables.indexes().contains(index, Rank.ofTicket(task.ticket))
+              || tables.pendingLinks().hasAnyIn(zone.text()),
+          "no link to",
+          link);
       Task awaited = tasks.get(link.id());
       expect(
           (awaited != null && awaited.dependants == link.dependants())

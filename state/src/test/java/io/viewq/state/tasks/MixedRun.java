@@ -42,7 +42,8 @@ final class MixedRun {
   /** What one of the {@link MixedCommands} may do beyond the limits, once it has begun. */
   private static final int MOST_FURTHER_WORK = 400;
 
-  private static final int WORK_PER_NEW_TASK = 5;
+  /** Each costs one, one more if it may be reopened, and four for the comparison of a repeat. */
+  private static final int WORK_PER_NEW_TASK = 6;
 
   /** A command, with what its sender saw of its ids and locks. */
   private record Sent(MessageLite.Builder command, byte[] bytes) {}

@@ -6,11 +6,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.viewq.protocol.wire.ClaimTask;
 import io.viewq.protocol.wire.Enqueue;
+import io.viewq.protocol.wire.EnqueuedTask;
 import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.protocol.wire.NewTask;
 import io.viewq.protocol.wire.OnCancelled;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.TaskState;
+import io.viewq.protocol.wire.Update;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -42,22 +44,58 @@ class WideEnqueueTest {
   }
 
   @Test
-  void itsPicksLeaveTheirRunsAFewAtATime() {
+  void noEntryLooksUpOrLinksMoreThanAFewPicks() {
     byte[] sent = board.send(packs());
     Runs runs = board.board.tables().runs();
     assertThat(runs.taskCount()).isGreaterThan(PICKS / 2);
 
     assertThat(tryOnce(sent)).isNull();
-    while (board.board.isSurveying(board.zone)) {
-      long before = runs.taskCount();
-      board.runTimers();
-      assertThat(before - runs.taskCount()).isLessThanOrEqualTo(LIMITS.workPerZone());
-    }
-
-    assertThat(runs.taskCount()).isZero();
+    runSmallTimers();
     assertThat(board.lookUp("pack-0").hasTask()).isFalse();
+    board.restart();
+    board.store.resetCounts();
     assertThat(tryOnce(sent).getEnqueued().getTasksCount()).isEqualTo(PACKS);
+
+    assertThat(board.store.gets).isLessThan(PICKS / 10);
+    assertThat(board.board.tables().budget().workDone()).isLessThan(LIMITS.workPerZone());
     assertThat(board.lookUp("pack-0").getTask().getWaitingForCount()).isEqualTo(PICKS_PER_PACK);
+    runSmallTimers();
+    picks.subList(0, PICKS_PER_PACK).forEach(this::complete);
+    assertThat(board.state("pack-0")).isEqualTo(TaskState.READY);
+  }
+
+  @Test
+  void whatHappensBeforeItsPacksAreLinkedReachesThemLater() {
+    tryOnce(survey(packs()));
+
+    picks.subList(PICKS - PICKS_PER_PACK + 1, PICKS).forEach(this::complete);
+    board.cancel(picks.get(PICKS - PICKS_PER_PACK));
+    board.cancel("pack-1");
+    Update.Builder addition = Update.newBuilder().setTask("pack-2").addAddAfter(picks.get(200));
+    assertThat(tryOnce(board.send(addition))).isNull();
+    board.restart();
+    board.pass(0);
+
+    assertThat(board.state("pack-" + (PACKS - 1))).isEqualTo(TaskState.READY);
+    assertThat(tryOnce(board.send(addition)).hasChanged()).isTrue();
+    BoardAudit.check(board);
+  }
+
+  @Test
+  void aRepeatConflictsOnlyWhereAPickWasReopened() {
+    board.apply(packs());
+    board.cancel(picks.get(0));
+    board.pass(0);
+    board.apply(
+        Enqueue.newBuilder()
+            .setQueue("pick")
+            .setReopenCancelled(true)
+            .addTasks(task(picks.get(0))));
+
+    assertThat(tryOnce(survey(packs())).getEnqueued().getTasksList())
+        .filteredOn(EnqueuedTask::getConflict)
+        .map(EnqueuedTask::getId)
+        .containsExactly("pack-0");
   }
 
   @Test
@@ -85,6 +123,7 @@ class WideEnqueueTest {
 
     assertThat(reply.getFailure().getCode()).isEqualTo(ErrorCode.TASK_NOT_FOUND);
     assertThat(board.lookUp("pack-0").hasTask()).isFalse();
+    assertThat(tryOnce(board.send(packs()))).as("if that answer was lost").isEqualTo(reply);
   }
 
   @Test
@@ -126,6 +165,13 @@ class WideEnqueueTest {
     board.pass(StepSurveys.KEPT_MILLIS);
 
     assertThat(board.apply(third).getEnqueued().getTasksCount()).isEqualTo(PACKS);
+  }
+
+  private void runSmallTimers() {
+    while (board.board.hasJobs()) {
+      board.runTimers();
+      assertThat(board.board.tables().budget().workDone()).isLessThanOrEqualTo(PICKS_PER_PACK);
+    }
   }
 
   /** Sends it once, and runs the timers until its survey is done. */
