@@ -40,6 +40,7 @@ An enqueue is applied whole or refused whole, and may name 100,000 ids.
 | Timers note what each id stands for, the enqueue goes by those notes, and timers link afterwards | Chosen. On that machine the claim waited 2.2 s, while one in another group waited 1.2 s |
 
 The survey hears of each task that finishes after its look-up, so the enqueue's answer, states and `waiting_for` are exact. Only an outcome that comes while the links are pending reaches its dependants later, as it does for a task with many.
+Its first pass only reads, and stops at an unknown id. With one pass that also took the picks out of their runs, a 404 cost each replica 35 s of CPU, and came after 71 s on two shared cores.
 A survey that has led to a refusal stays, since an enqueue without a session may have missed that answer.
 
 The cost is time: those packs took 102 s there, where the one entry had taken 23 s with its survey. Timers get half of a replica's time, and each retry goes through the log whole. A deferred call now pauses for a millisecond for each KiB, and goes at once when the survey ends.
@@ -48,6 +49,6 @@ The entry that applies the enqueue still reads the request's ids and their notes
 ## Checks that changed
 
 - `MixedRun` caps each message's work, and repeats some deferred commands until they end while timers run.
-- `ModelTest` and `AnswerChecks` allow an empty `next` at level 4, but only under tight limits or during a recall.
-- Two tests in `EntryLimitsTest` of a completion that waits for its `next` now run at level 3. `FreedLockTest` repeats a `next` that is empty.
+- `ModelTest`, `WavesModelTest` and `AnswerChecks` allow an empty `next` at level 4, but only under tight limits or during a recall. A third of the seeds for recalls now run at level 3, where it must be exact.
+- Two tests in `EntryLimitsTest` of a completion that waits for its `next` now run at level 3. `FreedLockTest` repeats a `next` that is empty, and `HeldLocksScenariosTest` follows it with a claim.
 - The manual's promise that a place is kept for as long as it is needed now has the bound above.

@@ -1,12 +1,15 @@
 package io.viewq.state.tasks;
 
 import io.viewq.protocol.wire.TaskState;
+import io.viewq.rows.Name;
 import io.viewq.state.tasks.SurveyPart.Note;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -70,6 +73,24 @@ final class AwaitedIds {
       return List.of();
     }
     return new AwaitedIds(tables, zone, surveyed, nowMillis).judge(enqueue);
+  }
+
+  /** Refuses the enqueue if {@link #of} surely would for that id, without a look at the others. */
+  static void requireIfAwaited(
+      String id, LoggedEnqueue enqueue, Tables tables, Name zone, long nowMillis) throws Refusal {
+    if (IdUse.of(Keys.task(zone, id), tables, nowMillis).state() != null) {
+      return;
+    }
+    Set<String> earlier = new HashSet<>();
+    for (LoggedTask task = enqueue.tasks(); task.next() && !earlier.contains(id); ) {
+      tables.room().make();
+      boolean isFirstOfItsId = !task.hasId() || earlier.add(task.id());
+      if (isFirstOfItsId
+          && task.after().contains(id)
+          && (!task.hasId() || IdUse.of(task.keyIn(zone), tables, nowMillis).isFreeFor(enqueue))) {
+        throw Refusal.notFound().about(id);
+      }
+    }
   }
 
   /** Judges the ids that an update adds to a task. */

@@ -89,10 +89,14 @@ final class Enqueuing {
   /** Returns false if it is wide, and must wait for its {@linkplain StepSurveys survey}. */
   private boolean addTasksWithSteps(LoggedEnqueue enqueue) throws Refusal {
     Set<String> awaited = new LinkedHashSet<>();
+    Set<String> own = new HashSet<>();
     long links = 0;
     for (LoggedTask given = enqueue.tasks(); given.next(); ) {
       List<String> after = given.after();
-      awaited.addAll(after);
+      after.stream().filter(id -> !own.contains(id)).forEach(awaited::add);
+      if (given.hasId()) {
+        own.add(given.id());
+      }
       links += after.size();
     }
     if (Math.max(awaited.size(), links / LINKS_PER_LOOK_UP) <= tables.budget().workPerSearch()) {
@@ -101,7 +105,15 @@ final class Enqueuing {
     }
     List<String> ids = List.copyOf(awaited);
     long hash = StepSurveys.hashOf(ids);
-    if (!tables.surveys().prepare(tables, zone, hash, ids, nowMillis)
+    if (!tables
+            .surveys()
+            .prepare(
+                tables,
+                zone,
+                hash,
+                ids,
+                id -> AwaitedIds.requireIfAwaited(id, enqueue, tables, zone, nowMillis),
+                nowMillis)
         || tables.bulk().hasRecallIn(zone.text())
         || !tables.pendingLinks().hasRoomIn(zone)) {
       return false;

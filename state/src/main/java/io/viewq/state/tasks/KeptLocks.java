@@ -103,11 +103,10 @@ final class KeptLocks {
     // It would otherwise wait for each of its kept locks to lapse in turn.
     boolean mayPass = isLevel4 && all.stream().anyMatch(lock -> lock.keeping().hasLapsed());
     Lock known = isLevel4 && !mayPass ? knownToBeKept(all, priority) : null;
-    if (known != null && !hasWorkLeft()) {
-      return known;
-    }
     for (Lock lock : all) {
-      if (lock.hasOnePlaceLeft()
+      if (known != null && !hasWorkLeft()) {
+        return known;
+      } else if (lock.hasOnePlaceLeft()
           && ((freed.contains(lock.name) && lock.isNeededMoreUrgently(priority))
               || (known != null && known.name.equals(lock.name))
               || (!mayPass && isKeptFrom(lock, priority)))) {

@@ -35,7 +35,8 @@ public record RepeatCheck(Tables tables, long nowMillis) {
 
   /**
    * The sender of an enqueue puts this in the log, so that no other replica parses the payload.
-   * With 32 bits it misses one difference in four billion, and costs a finished task 5 bytes.
+   * With 32 bits it misses one difference from a finished task in four billion, and costs that 5
+   * bytes.
    */
   public static int digestOf(long payloadMeaning, @Nullable String replyTo) {
     int digest =
@@ -85,9 +86,17 @@ public record RepeatCheck(Tables tables, long nowMillis) {
 
   private boolean hasOtherContents(Task stored, LoggedTask given) {
     if (stored.digest != NO_DIGEST) {
-      return stored.digest != given.digest();
+      return stored.digest != given.digest() || sharesOnlyTheDigest(stored, given);
     }
     return !stored.isFinished() && digestOfContents(stored) != given.digest();
+  }
+
+  /** An unfinished task still has all that went into its digest. Level 3 does not look. */
+  private boolean sharesOnlyTheDigest(Task stored, LoggedTask given) {
+    return tables.budget().version().isAtLeast(LogVersion.V9)
+        && !stored.isFinished()
+        && !(Objects.equals(stored.replyTo, given.replyTo())
+            && new PayloadComparison(tables).isLike(stored, given.payload()));
   }
 
   private int digestOfContents(Task unfinished) {

@@ -49,7 +49,16 @@ final class StepSurveys {
     Name zone = Name.EMPTY;
     long hash;
     int parts;
+
+    /** It goes through its parts twice: see {@link #advance}. */
     int partsDone;
+
+    /**
+     * The first id that no task had. It waits there until its enqueue says whether that matters.
+     */
+    @Nullable String unknownId;
+
+    boolean hasMetUnknown;
 
     /** How many tasks with dependants have finished in its zone. Their parts follow the others. */
     int ends;
@@ -64,7 +73,11 @@ final class StepSurveys {
     boolean isSpent;
 
     boolean isDone() {
-      return partsDone == parts;
+      return partsDone == 2 * parts;
+    }
+
+    boolean isRunning() {
+      return !isDone() && unknownId == null;
     }
 
     boolean isVoid() {
@@ -76,7 +89,7 @@ final class StepSurveys {
     }
 
     long dueMillis() {
-      return isDone() && !isVoid() ? touchedMillis + KEPT_MILLIS : 0;
+      return isRunning() || isVoid() ? 0 : touchedMillis + KEPT_MILLIS;
     }
   }
 
@@ -99,19 +112,29 @@ final class StepSurveys {
    * Returns whether the survey of those ids is done. If not, it begins or advances it. Any row may
    * leave the cache, here and in the next two.
    */
-  boolean prepare(Tables tables, Name zone, long hash, List<String> ids, long nowMillis) {
+  boolean prepare(
+      Tables tables, Name zone, long hash, List<String> ids, UnknownIdCheck unknown, long nowMillis)
+      throws Refusal {
     Survey survey = find(zone, hash);
     if (survey == null) {
       if (makeRoomIn(tables, zone)) {
         begin(tables, zone, hash, ids, nowMillis);
       }
       return false;
-    } else if (survey.dueMillis() == 0) {
+    }
+    survey.touchedMillis = nowMillis;
+    if (survey.unknownId != null) {
+      survey.isSpent = true;
+      save(survey);
+      unknown.check(survey.unknownId);
+      survey.unknownId = null;
+      survey.isSpent = false;
+    }
+    save(survey);
+    if (survey.dueMillis() == 0) {
       advance(tables, survey, nowMillis);
       return false;
     }
-    survey.touchedMillis = nowMillis;
-    save(survey);
     return true;
   }
 
@@ -176,7 +199,7 @@ final class StepSurveys {
   }
 
   boolean isRunningIn(String zone) {
-    return in(Name.of(zone)).stream().anyMatch(survey -> !survey.isDone());
+    return in(Name.of(zone)).stream().anyMatch(Survey::isRunning);
   }
 
   /** Returns when {@link #advanceOne} will have work. */
@@ -200,6 +223,11 @@ final class StepSurveys {
     if (next != null) {
       advance(tables, next, nowMillis);
     }
+  }
+
+  /** Hears of an id that no task had, and may refuse the enqueue for it. */
+  interface UnknownIdCheck {
+    void check(String id) throws Refusal;
   }
 
   private boolean makeRoomIn(Tables tables, Name zone) {
@@ -233,26 +261,45 @@ final class StepSurveys {
     surveys.create(Keys.survey(survey.slot), survey);
   }
 
+  /**
+   * The first pass only reads, so a refusal comes soon. The second gives each unfinished task that
+   * still lacks one an index of dependants, which takes it out of its run, and is far dearer.
+   */
   private void advance(Tables tables, Survey survey, long nowMillis) {
-    if (survey.isDone() || survey.isVoid()) {
+    if (!survey.isRunning() || survey.isVoid()) {
       drop(tables, survey);
       return;
     }
-    List<Note> notes = new ArrayList<>();
-    for (String id : partOf(survey, survey.partsDone).ids()) {
+    boolean isFirstPass = survey.partsDone < survey.parts;
+    int place = survey.partsDone++ % survey.parts;
+    SurveyPart part = partOf(survey, place);
+    List<String> left = new ArrayList<>();
+    List<Note> notes = new ArrayList<>(part.notes());
+    for (String id : part.ids()) {
       tables.room().make();
       tables.budget().spendOnTask();
       Key key = Keys.task(survey.zone, id);
-      Task task = tables.find(key);
+      Task task = isFirstPass ? tables.peek(key) : tables.find(key);
       FinishedTask ended = task != null ? null : tables.finished().lookUp(key, 0, nowMillis);
-      if (task != null) {
+      if (task != null && task.dependants == 0 && isFirstPass) {
+        left.add(id);
+      } else if (task != null) {
         notes.add(Note.ofUnfinished(id, Dependants.numberOf(task, tables)));
       } else if (ended != null) {
         long dueMillis = EarlierSteps.dueMillisOf(ended);
         notes.add(new Note(id, ended.task().state, 0, ended.deadlineMillis(), dueMillis));
+      } else if (!survey.hasMetUnknown) {
+        survey.hasMetUnknown = true;
+        survey.unknownId = id;
       }
     }
-    parts.put(Keys.surveyPart(survey.slot, survey.partsDone++), new SurveyPart(List.of(), notes));
+    parts.put(Keys.surveyPart(survey.slot, place), new SurveyPart(left, notes));
+    while (survey.partsDone >= survey.parts
+        && !survey.isDone()
+        && partOf(survey, survey.partsDone - survey.parts).ids().isEmpty()) {
+      tables.room().make();
+      survey.partsDone++;
+    }
     survey.touchedMillis = nowMillis;
     save(survey);
   }
@@ -313,6 +360,8 @@ final class StepSurveys {
           .fixed(survey.hash)
           .unsigned(survey.parts)
           .unsigned(survey.partsDone)
+          .optionalText(survey.unknownId)
+          .flag(survey.hasMetUnknown)
           .unsigned(survey.ends)
           .unsigned(survey.touchedMillis)
           .flag(survey.hasReopened)
@@ -326,7 +375,9 @@ final class StepSurveys {
       survey.zone = in.name();
       survey.hash = in.fixed();
       survey.parts = in.unsignedInt();
-      survey.partsDone = in.upTo(survey.parts);
+      survey.partsDone = in.upTo(2 * survey.parts);
+      survey.unknownId = in.optionalText();
+      survey.hasMetUnknown = in.flag();
       survey.ends = in.unsignedInt();
       survey.touchedMillis = in.unsigned();
       survey.hasReopened = in.flag();
@@ -336,7 +387,9 @@ final class StepSurveys {
 
     @Override
     public int heapBytes(Survey survey) {
-      return 128 + survey.zone.length();
+      return 128
+          + survey.zone.length()
+          + (survey.unknownId == null ? 0 : 48 + survey.unknownId.length());
     }
   }
 }

@@ -160,10 +160,11 @@ class KeptLocksTest {
   /** Returns how long it takes until the next clearing is given out, and completes that. */
   private long waitToClear() {
     long beganMillis = board.nowMillis;
-    List<ClaimedTask> claimed;
-    while ((claimed = board.claim(1, "rush", "clear")).isEmpty()) {
+    List<ClaimedTask> claimed = board.claim(1, "rush", "clear");
+    while (claimed.isEmpty()) {
       assertThat(board.nowMillis).isLessThan(HOUR_MILLIS / 10);
       board.pass(1_000);
+      claimed = board.claim(1, "rush", "clear");
     }
     board.apply(completion(claimed.getFirst()));
     return board.nowMillis - beganMillis;

@@ -21,6 +21,7 @@ import io.viewq.protocol.wire.Release;
 import io.viewq.protocol.wire.Update;
 import io.viewq.protocol.wire.Where;
 import io.viewq.state.hashing.JsonMeaning;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -55,6 +56,21 @@ class RepeatedIdTest {
           task -> task.setDelayMs(11));
 
   private final TestBoard board = new TestBoard(60_000, 1 << 20);
+
+  @Test
+  void anUnfinishedTaskDiffersFromARepeatWithTheSameDigest() {
+    Map<Integer, Integer> byDigest = new HashMap<>();
+    int later = 0;
+    Integer earlier = null;
+    while (earlier == null) {
+      later++;
+      earlier = byDigest.put(RepeatCheck.digestOf(JsonMeaning.of(json("" + later)), null), later);
+    }
+    board.enqueue("pick", task("a").setPayload(json("" + earlier)));
+
+    assertThat(board.enqueue("pick", task("a").setPayload(json("" + later))))
+        .allMatch(EnqueuedTask::getConflict);
+  }
 
   @Test
   void theAnswerHasTheStateAndWhetherTheTaskDiffers() {

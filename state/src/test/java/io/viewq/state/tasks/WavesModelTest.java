@@ -106,6 +106,10 @@ class WavesModelTest {
   @MethodSource("seeds")
   void aRecallIsSeenAsIfItHadEndedInItsFirstEntry(long seed) {
     begin(seed);
+    // Level 3 defers a completion for its `next`, which must then always be exact.
+    reference.mayLeaveNextEmpty = seed % 3 != 0;
+    calm.version =
+        harried.version = reference.mayLeaveNextEmpty ? LogVersion.CURRENT : LogVersion.V8;
     for (int step = 0; step < STEPS; step++) {
       switch (random.nextInt(60)) {
         case 0 -> recall(where());
@@ -329,6 +333,7 @@ class WavesModelTest {
       reference.defer(command.build());
       return;
     }
+    reference.granted = TestBoard.ids(reply.getCompleted().getNext().getTasksList());
     assertThat(plain(reply)).isEqualTo(reference.apply(calm.worker, command.build()));
     for (int i = 0; i < reply.getEnqueued().getTasksCount(); i++) {
       EnqueuedTask task = reply.getEnqueued().getTasks(i);

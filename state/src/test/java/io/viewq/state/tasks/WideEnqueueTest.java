@@ -117,13 +117,17 @@ class WideEnqueueTest {
   @Test
   void anotherCopyGetsTheRefusalAtOnce() {
     picks.set(PICKS - 1, "not-sent-yet");
+    long inRuns = board.board.tables().runs().taskCount();
     survey(packs());
+    assertThat(board.board.tables().runs().taskCount()).isEqualTo(inRuns);
 
     Reply reply = tryOnce(board.send(packs()));
 
     assertThat(reply.getFailure().getCode()).isEqualTo(ErrorCode.TASK_NOT_FOUND);
     assertThat(board.lookUp("pack-0").hasTask()).isFalse();
     assertThat(tryOnce(board.send(packs()))).as("if that answer was lost").isEqualTo(reply);
+    board.enqueue("pick", task("not-sent-yet"));
+    assertThat(tryOnce(survey(packs())).getEnqueued().getTasksCount()).isEqualTo(PACKS);
   }
 
   @Test
