@@ -1,6 +1,7 @@
 package io.viewq.group;
 
 import java.nio.ByteBuffer;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -33,6 +34,16 @@ public interface Application {
     byte[] same = new byte[message.remaining()];
     message.duplicate().get(same);
     return same;
+  }
+
+  /**
+   * Returns what must be ordered before all other messages, if anything, now that this replica has
+   * become the sequencer at that group time and elapsed time. It is delivered as another's message,
+   * and is lost if the epoch ends first. It is asked on the replica's thread, and must not look at
+   * the state.
+   */
+  default Optional<byte[]> firstMessage(long timeMillis, long elapsedMillis) {
+    return Optional.empty();
   }
 
   /**

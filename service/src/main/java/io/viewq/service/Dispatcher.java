@@ -400,6 +400,11 @@ public final class Dispatcher implements Application {
   }
 
   @Override
+  public Optional<byte[]> firstMessage(long timeMillis, long elapsedMillis) {
+    return service.clockNewsAt(timeMillis, elapsedMillis);
+  }
+
+  @Override
   public boolean canTake(ByteBuffer message) {
     return LogReader.isInKnownFormat(message);
   }

@@ -15,6 +15,7 @@ import io.viewq.state.tasks.LogVersion;
 import io.viewq.state.validation.ValidRequest;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
@@ -113,6 +114,11 @@ final class Service {
 
   void setRequeueLag(Supplier<Lag> lag) {
     timerSender.setRequeueLag(lag);
+  }
+
+  /** See {@link TimerSender#clockNewsAt}. */
+  Optional<byte[]> clockNewsAt(long timeMillis, long elapsedMillis) {
+    return timerSender.clockNewsAt(timeMillis, elapsedMillis);
   }
 
   /** See {@link DiskGate#needsWriteBack}. */
@@ -259,6 +265,7 @@ final class Service {
     ordered.beginPass(nowMillis);
     if (standing.isServing()) {
       directory.publishUnconfirmed();
+      timerSender.publishDating();
       fetching.passOnFetched();
       ordered.sendWaiting();
       waiters.moveUnparkedTo(pending);

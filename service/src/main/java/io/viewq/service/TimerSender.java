@@ -3,12 +3,16 @@ package io.viewq.service;
 import io.viewq.group.Checkpoint;
 import io.viewq.group.Clock;
 import io.viewq.group.View;
+import io.viewq.state.LogMessage;
 import io.viewq.state.Ordered;
 import io.viewq.state.StateMachine;
 import io.viewq.state.TimerInterval;
+import io.viewq.state.tasks.LogVersion;
 import io.viewq.state.tasks.RequeuesDue;
 import io.viewq.state.tasks.WallClock;
+import java.util.Optional;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sends the timer messages, while this replica is the sequencer.
@@ -51,6 +55,9 @@ final class TimerSender {
    */
   static final long WALL_DRIFT_MILLIS = 50;
 
+  /** By how much the times that users see are ahead of elapsed time, and at which level. */
+  private record Dating(long leadMillis, LogVersion version) {}
+
   private final StateMachine state;
   private final ServingState standing;
   private final SentMessages sentMessages;
@@ -61,6 +68,7 @@ final class TimerSender {
   private final TimeShare rest = new TimeShare(BURST_MILLIS);
   private final TimeShare restOfJobs = new TimeShare(JOB_BURST_MILLIS);
 
+  private volatile @Nullable Dating dating;
   private Supplier<Lag> requeueLag = () -> Lag.NONE;
   private long nextTryMillis = Long.MIN_VALUE;
   private long graceEndMillis;
@@ -157,6 +165,47 @@ final class TimerSender {
         && (mergePauseEndMillis <= clock.monotonicMillis() || !disk.awaitsMerges())) {
       sentMessages.sendTimer(this::timer);
     }
+  }
+
+  /** Shows {@link #clockNewsAt} what the state says. It is due in each pass while serving. */
+  void publishDating() {
+    long offsetMillis = state.wallOffsetMillis();
+    if (offsetMillis == WallClock.NO_OFFSET) {
+      dating = null;
+      return;
+    }
+    long leadMillis = offsetMillis - state.elapsedAt(0);
+    LogVersion version = state.level().logVersion();
+    Dating shown = dating;
+    if (shown == null || shown.leadMillis() != leadMillis || shown.version() != version) {
+      dating = new Dating(leadMillis, version);
+    }
+  }
+
+  /**
+   * Returns a timer message that ends no lease and only sets the wall clock, if a new sequencer
+   * needs one. A flush can lose time, and the requests that cross it would be dated that much too
+   * early. For any thread.
+   */
+  Optional<byte[]> clockNewsAt(long timeMillis, long elapsedMillis) {
+    Dating shown = dating;
+    long wallMillis = clock.wallMillis();
+    if (shown == null
+        || Math.abs(wallMillis - elapsedMillis - shown.leadMillis()) <= WALL_DRIFT_MILLIS) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        LogMessage.encode(
+            new Ordered.Timer(
+                shown.version(),
+                /* tag= */ 0,
+                /* leasesDueByMillis= */ 0,
+                /* graceEndMillis= */ 0,
+                /* mostRequeues= */ 1,
+                RequeuesDue.by(0),
+                /* firstKeptEvent= */ 0,
+                wallMillis - timeMillis,
+                /* mayPurge= */ false)));
   }
 
   private Ordered.Timer timer(long tag) {

@@ -10,6 +10,7 @@ import io.viewq.group.local.Silence;
 import io.viewq.group.log.Bundle;
 import io.viewq.group.log.Entry;
 import io.viewq.group.message.Message;
+import io.viewq.group.message.SequencerTimes;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -89,6 +90,9 @@ public final class OwnMulticasts {
       sequencer = route.view().sequencer();
       inherited = lastOrdered();
       mustResend = true;
+      if (sequencer.equals(local.self())) {
+        sendFirstMessage(route);
+      }
     }
     if (mustResend || seemsLost()) {
       resend(route);
@@ -136,6 +140,19 @@ public final class OwnMulticasts {
     sender = local.environment().random().nextLong();
     lastBundled = 0;
     epoch = Epoch.NONE;
+  }
+
+  /** It has a sender of its own, so that it can pass the bundles that are sent again. */
+  private void sendFirstMessage(RouteToSequencer route) {
+    SequencerTimes times = local.groupClock().times();
+    application
+        .firstMessage(times.timeMillis(), times.timeMillis() + times.downtimeMillis())
+        .ifPresent(
+            message -> {
+              long once = local.environment().random().nextLong();
+              Bundle bundle = Bundle.of(local.self(), once, 1, List.of(message), message.length);
+              route.sequencer().accept(new Message.Submit(epoch, route.view().id(), 0, bundle));
+            });
   }
 
   private void followClock() {

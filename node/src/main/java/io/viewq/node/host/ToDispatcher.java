@@ -13,6 +13,7 @@ import io.viewq.loop.Strand;
 import io.viewq.loop.Workers.Haste;
 import io.viewq.service.Dispatcher;
 import java.nio.ByteBuffer;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
@@ -159,6 +160,11 @@ final class ToDispatcher implements Application {
   @Override
   public byte[] backdate(ByteBuffer message, long lostMillis) {
     return dispatcher.backdate(message, lostMillis);
+  }
+
+  @Override
+  public Optional<byte[]> firstMessage(long timeMillis, long elapsedMillis) {
+    return dispatcher.firstMessage(timeMillis, elapsedMillis);
   }
 
   @Override

@@ -70,7 +70,8 @@ final class SenderOrderChecker extends Checker {
         running.put(sender.replica, sender);
       }
       case Stopped(var replica) -> running.remove(replica);
-      case Multicast(_, var message) -> senderOf(message).sent = message.sequence();
+      case Multicast(_, var message) when !message.isFirstOfEpoch() ->
+          senderOf(message).sent = message.sequence();
       case PutInLane(var message, var lane) ->
           senderOf(message).lanes.put(message.sequence(), lane);
       case Installing(var replica, _) -> giveUp(replica);
@@ -92,6 +93,9 @@ final class SenderOrderChecker extends Checker {
   }
 
   private void check(ReplicaId from, MessageId message) {
+    if (message.isFirstOfEpoch()) {
+      return;
+    }
     Sender sender = senderOf(message);
     int sequence = message.sequence();
     require(sender.replica.equals(from), "a message has the wrong sender", message, from);

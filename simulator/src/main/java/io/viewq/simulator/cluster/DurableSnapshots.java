@@ -8,6 +8,7 @@ import io.viewq.group.Snapshot;
 import io.viewq.group.Status;
 import io.viewq.group.View;
 import java.nio.ByteBuffer;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /** Makes a snapshot durable as it is committed, which a real store does by itself. */
@@ -15,6 +16,11 @@ record DurableSnapshots(Application target, Stores stores, int group) implements
   @Override
   public void deliver(Delivery delivery) {
     target.deliver(delivery);
+  }
+
+  @Override
+  public Optional<byte[]> firstMessage(long timeMillis, long elapsedMillis) {
+    return target.firstMessage(timeMillis, elapsedMillis);
   }
 
   @Override

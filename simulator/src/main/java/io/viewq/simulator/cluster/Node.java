@@ -470,6 +470,10 @@ public final class Node {
     announce(cut, "cut from the registry");
   }
 
+  public long wallMillis() {
+    return clock.wallMillis();
+  }
+
   public void jumpWallClock(long millis) {
     world.trace().fault(id, "wall-clock jump");
     clock.jumpWall(millis);

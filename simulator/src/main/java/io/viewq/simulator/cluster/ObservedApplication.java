@@ -13,6 +13,7 @@ import io.viewq.simulator.observe.Observation.BarrierPassed;
 import io.viewq.simulator.observe.Observation.Delivered;
 import io.viewq.simulator.observe.Observation.Installed;
 import io.viewq.simulator.observe.Observation.Installing;
+import io.viewq.simulator.observe.Observation.Multicast;
 import io.viewq.simulator.observe.Observation.StatusChanged;
 import io.viewq.simulator.observe.Observation.ViewDelivered;
 import io.viewq.simulator.observe.ReplicaId;
@@ -64,6 +65,17 @@ final class ObservedApplication implements Application {
   public byte[] backdate(ByteBuffer labelled, long lostMillis) {
     return Labels.attach(
         Labels.read(labelled), target.backdate(Labels.strip(labelled), lostMillis));
+  }
+
+  @Override
+  public Optional<byte[]> firstMessage(long timeMillis, long elapsedMillis) {
+    return target.firstMessage(timeMillis, elapsedMillis).map(this::labelFirst);
+  }
+
+  private byte[] labelFirst(byte[] message) {
+    MessageId label = MessageId.firstOfEpoch(world.scheduler().nowMillis());
+    world.report(new Multicast(id, label));
+    return Labels.attach(label, message);
   }
 
   @Override
