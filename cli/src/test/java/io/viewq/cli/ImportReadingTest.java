@@ -902,6 +902,15 @@ class ImportReadingTest extends CommandTest {
     assertThat(check(table, "--map=2=lock", "--keep=3").out()).contains("With a lock: 1");
   }
 
+  @ParameterizedTest
+  @CsvSource({"Parent,Parent", "Pick 1,Pick 2", "parent,parent.1"})
+  void norDoesTheTwinOfAColumnThatIsMappedToAfter(String mapped, String other) throws IOException {
+    String table = "id,%s,%s\no1,,\no2,,\no3,o1,o2\n".formatted(mapped, other);
+
+    assertRefused(check(table, "--map=2=after"), "looks like a second `after`");
+    assertThat(check(table, "--map=2=after", "--keep=3").out()).contains("Rows: 3");
+  }
+
   @Test
   void aRowKeepsItsMadeUpIdHoweverItsPayloadIsSaved() throws IOException {
     String lines =

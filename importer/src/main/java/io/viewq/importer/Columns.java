@@ -239,12 +239,11 @@ final class Columns {
           if (settled.contains(column)) {
             return;
           }
-          if (taskFields.containsKey(Field.AFTER)
-              && Field.resembledBy(name).contains(Field.AFTER)) {
+          if (mayBeFurther(Field.AFTER, name)) {
             doubts.add(
                 "`%s` looks like a second `after`: if it is, put a row's ids in one cell, as [\"a\", \"b\"]."
                     .formatted(name));
-          } else if (mayBeFurtherLock(name)) {
+          } else if (mayBeFurther(Field.LOCK, name)) {
             doubts.add(
                 "`%s` looks like a second lock: if it is, give it and each other lock's column to --map 'COLUMN=locks', by heading or number."
                     .formatted(name));
@@ -270,12 +269,14 @@ final class Columns {
     }
   }
 
-  private boolean mayBeFurtherLock(String heading) {
-    return Stream.concat(Stream.ofNullable(taskFields.get(Field.LOCK)), lockColumns.stream())
+  /** Whether the heading may be that of a second column for a field which has one already. */
+  private boolean mayBeFurther(Field field, String heading) {
+    Stream<Integer> others = field == Field.LOCK ? lockColumns.stream() : Stream.empty();
+    return Stream.concat(Stream.ofNullable(taskFields.get(field)), others)
         .anyMatch(
-            lock ->
-                withoutNumber(header.get(lock)).equals(withoutNumber(heading))
-                    || Field.resembledBy(heading).contains(Field.LOCK));
+            column ->
+                withoutNumber(header.get(column)).equals(withoutNumber(heading))
+                    || Field.resembledBy(heading).contains(field));
   }
 
   /** Pallet, Pallet 2 and pallet.1 head columns of one kind. A bare number says nothing of that. */
