@@ -45,7 +45,7 @@ class DiscoveryTest(ScriptedTest):
             {"node": f"n{number}", "host": "127.0.0.1", "port": port}
             for number, port in enumerate(self.ports, 1)
         ]
-        sites = [{"nodes": ["n2"]}, {"nodes": ["n1", "n3"]}]
+        sites = [{"site": "hq", "nodes": ["n2"]}, {"site": "wh", "nodes": ["n1", "n3"]}]
         page = {"node": "n1", "nodes": nodes, "sites": sites}
         self.script.placement = of_map("c:1", Step(body=page))
         self.client.zone("y")
@@ -54,6 +54,28 @@ class DiscoveryTest(ScriptedTest):
 
         eventually(lambda: self.knows(2))
         self.assertFalse(self.knows(1))
+
+    def test_it_learns_that_sites_new_nodes_while_another_site_answers(self) -> None:
+        def publish(version: str, author: str, at_home: int) -> None:
+            nodes = [
+                {"node": f"n{it}", "host": "127.0.0.1", "port": self.ports[it]}
+                for it in (1, at_home)
+            ]
+            sites = [{"site": "hq", "nodes": ["n1"]}, {"site": "wh", "nodes": [f"n{at_home}"]}]
+            page = {"node": author, "nodes": nodes, "sites": sites}
+            self.script.placement = of_map(version, Step(body=page))
+
+        self.enterContext(unittest.mock.patch("viewq.discovery._LEAST_INTERVAL_S", 0))
+        publish("c:1", "n0", at_home=0)
+        self.client.zone("y")
+        session = self.open("c:1")
+        eventually(lambda: self.client._transport._nodes.names)
+
+        publish("c:2", "n1", at_home=2)
+        self.play(of_map("c:2", Step()))
+
+        eventually(lambda: session.cancel("a") and self.knows(1))
+        self.assertTrue(self.knows(2))
 
     def test_a_busy_client_follows_a_cluster_that_moves(self) -> None:
         self.place_zone("c:1", self.ports[0], self.ports[1])

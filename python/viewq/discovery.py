@@ -44,6 +44,7 @@ class Discovery:
         self._zone_path: str | None = None
         self._has_many_zones = False
         self._known = NO_MAP
+        self._home = ""  # The site at which this client began.
         self._not_before = -math.inf
         self._due = -math.inf
         self._last_answer = -math.inf
@@ -107,8 +108,16 @@ class Discovery:
         if page.map.is_older_than(self._known):
             return  # That node lags.
         addresses = _addresses_of(page.body["nodes"])
-        nearby, hosts = map(_addresses_of, _nodes_of_own_site(page.body))
-        self._nodes.learn(addresses, page.map.cluster_id, nearby, hosts)
+        own_site = _site_of_author(page.body)
+        self._home = self._home or own_site.get("site") or page.body.get("site", "")
+        nearby = set(own_site.get("nodes", []))
+        elsewhere = (_hosts_of(own_site, page.body) | self._nodes_at_home(page.body)) - nearby
+        self._nodes.learn(
+            addresses,
+            page.map.cluster_id,
+            _addresses_named(nearby, page.body),
+            _addresses_named(elsewhere, page.body),
+        )
         listed = zip(addresses, page.body["nodes"], strict=True)
         self._nodes.names = {address: node["node"] for address, node in listed if "node" in node}
         self.standby_site.learn(_addresses_of(page.body.get("standby_nodes", [])), addresses)
@@ -116,6 +125,13 @@ class Discovery:
             self._nodes.favour(addresses)
         # The map may have changed between the page's body and its header.
         self._known = min(page.map, seen) if seen.cluster_id == page.map.cluster_id else page.map
+
+    def _nodes_at_home(self, page: Mapping[str, Any]) -> set[str]:
+        """They may all be new since this client followed its site to a host, and are all that it
+        can reach once the uplink is cut.
+        """
+        sites = page.get("sites", [])
+        return {node for site in sites if site["site"] == self._home for node in site["nodes"]}
 
 
 def _watch_while_idle(alive: Callable[[], Discovery | None]) -> None:
@@ -126,20 +142,19 @@ def _watch_while_idle(alive: Callable[[], Discovery | None]) -> None:
         time.sleep(pause_s)
 
 
-def _nodes_of_own_site(page: Mapping[str, Any]) -> list[list[Mapping[str, Any]]]:
-    """Returns the nodes of the site that answered, and those elsewhere at which it serves.
+def _site_of_author(page: Mapping[str, Any]) -> Mapping[str, Any]:
+    """Returns the site of the node that answered, if it has one. Others may be out of reach."""
+    return next((it for it in page.get("sites", []) if page["node"] in it["nodes"]), {})
 
-    The others may be out of reach.
-    """
-    for site in page.get("sites", []):
-        if page["node"] in site["nodes"]:
-            groups = [it for it in page.get("groups", []) if it["group"] in site["groups"]]
-            hosts = {node for group in groups for node in group["replicas"]} - set(site["nodes"])
-            return [
-                [node for node in page["nodes"] if node["node"] in names]
-                for names in (site["nodes"], hosts)
-            ]
-    return [[], []]
+
+def _hosts_of(site: Mapping[str, Any], page: Mapping[str, Any]) -> set[str]:
+    """Returns the nodes at which the site serves."""
+    groups = [it for it in page.get("groups", []) if it["group"] in site.get("groups", [])]
+    return {node for group in groups for node in group["replicas"]}
+
+
+def _addresses_named(names: set[str], page: Mapping[str, Any]) -> list[str]:
+    return _addresses_of([node for node in page["nodes"] if node.get("node") in names])
 
 
 def _addresses_of(nodes: list[Mapping[str, Any]]) -> list[str]:

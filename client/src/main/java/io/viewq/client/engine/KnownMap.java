@@ -11,6 +11,7 @@ import io.viewq.protocol.wire.NodeAddress;
 import io.viewq.protocol.wire.Request;
 import io.viewq.protocol.wire.Site;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +29,9 @@ final class KnownMap {
   private PromotedSites promoted = PromotedSites.NONE;
   private String firstZone = "";
   private boolean needsWhole;
+
+  /** The first group of the site at which this client began, or 0. */
+  private int homeKey;
 
   /** Notes that later questions must cover the zone. */
   void use(String zone) {
@@ -53,6 +57,7 @@ final class KnownMap {
   void forget() {
     map = ClusterMap.getDefaultInstance();
     promoted = PromotedSites.NONE;
+    homeKey = 0;
   }
 
   /**
@@ -82,6 +87,9 @@ final class KnownMap {
     map = received;
     promoted = promoted.and(received);
     zones = ZoneTable.of(received);
+    if (homeKey == 0) {
+      homeKey = siteOfAuthor().map(Site::getFirstGroup).orElse(received.getExcerpt().getSiteKey());
+    }
     return true;
   }
 
@@ -112,12 +120,22 @@ final class KnownMap {
 
   /** Returns the nodes of the site that the map came from, since others may be out of reach. */
   List<Integer> nearbyNodes() {
-    for (Site site : map.getSitesList()) {
-      if (site.getNodesList().contains(map.getNode())) {
-        return site.getNodesList();
-      }
-    }
-    return map.getNodesList().stream().map(NodeAddress::getNumber).collect(Collectors.toList());
+    return siteOfAuthor()
+        .map(Site::getNodesList)
+        .orElseGet(
+            () ->
+                map.getNodesList().stream().map(NodeAddress::getNumber).collect(Collectors.toList()));
+  }
+
+  /**
+   * Returns the present nodes of the site at which this client began. They may all be new since it
+   * followed that site to its host, and are all that it can reach once the uplink is cut.
+   */
+  List<Integer> homeNodes() {
+    return map.getSitesList().stream()
+        .filter(site -> site.getFirstGroup() == homeKey)
+        .flatMap(site -> site.getNodesList().stream())
+        .collect(Collectors.toList());
   }
 
   /** Returns the nodes of other sites at which that site serves, after a switch or a promotion. */
@@ -153,6 +171,12 @@ final class KnownMap {
       }
     }
     return null;
+  }
+
+  private Optional<Site> siteOfAuthor() {
+    return map.getSitesList().stream()
+        .filter(site -> site.getNodesList().contains(map.getNode()))
+        .findFirst();
   }
 
   private boolean isTooNarrow(ClusterMap candidate) {

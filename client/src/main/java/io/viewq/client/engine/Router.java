@@ -162,6 +162,7 @@ final class Router {
     seeds.subList(givenSeeds, seeds.size()).clear();
     addSeeds(map.nearbyNodes());
     addSeeds(map.hostNodes());
+    addSeeds(map.homeNodes());
   }
 
   private void addSeeds(List<Integer> nodes) {

@@ -82,6 +82,23 @@ class KnownMapTest {
   }
 
   @Test
+  void theSiteAtWhichItBeganIsNotForgottenWhileAnotherAnswers() {
+    map.use("yard");
+    ClusterMap.Builder whole =
+        ClusterMap.newBuilder()
+            .addGroups(PLACEMENT)
+            .addSites(Site.newBuilder().setName("hq").addNodes(1).setFirstGroup(2))
+            .addSites(Site.newBuilder().setName("b").addNodes(7).setFirstGroup(3));
+    map.take(whole.setVersion(6).setNode(7).build());
+
+    whole.setSites(1, whole.getSites(1).toBuilder().setNodes(0, 8));
+    map.take(whole.setVersion(7).setNode(1).build());
+
+    assertThat(map.nearbyNodes()).containsExactly(1);
+    assertThat(map.homeNodes()).containsExactly(8);
+  }
+
+  @Test
   void onlyANodeThatHasMissedTheirSitesPromotionIsKeptFromRequests() {
     map.use("yard");
     ClusterMap.Builder whole =
