@@ -6,6 +6,7 @@ import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
+from typing import Any
 from unittest import mock
 
 import viewq
@@ -158,6 +159,57 @@ class WorkerTest(ScriptedTest):
 
         self.assertIsInstance(running.exception(60), viewq.SessionEndedError)
         self.assertEqual([job.task.token for job in runs], [5, 6])
+
+    def test_a_result_outlasts_a_kept_renewal_that_hides_the_sessions_expiry(self) -> None:
+        task = TASK | {"enqueued_at": "2027-01-01T00:00:00.000Z"}
+        kept = task | {"token": 6, "lease_ms": 0}
+        replayed = Step(body={"state": "claimed", "replayed": True, "revoked": ["a"]})
+        for first_answer in replayed, TOO_LATE:
+            with self.subTest(first_answer.status):
+                self.assertEqual(self.results_after(first_answer, task, kept), {(1, False)})
+
+    def results_after(self, renewal: Step, task: object, kept: dict[str, object]) -> set[object]:
+        """The handler ends during a renewal, which gets that answer from a recovered group."""
+        is_renewing, has_read = threading.Event(), threading.Event()
+        openings, runs, results = [OPENED, opened(kept | {"resumed": 1})], [], set[object]()
+
+        def handle(job: viewq.Job) -> object:
+            runs.append(job)
+            is_renewing.wait(60)
+            return len(runs), job.is_resumed
+
+        def answer(sent: Seen) -> Step:
+            if sent.verb == "sessions":
+                return openings[is_renewing.is_set()]
+            if not runs:
+                return Step(body={"tasks": [task]}) if sent.verb == "claim" else Step()
+            if sent.verb == "w":
+                has_read.set()
+                return Step(body={"worker": "w", "held": [kept]})
+            if sent.key.startswith("t:"):
+                results.update([tuple(sent.body["result"])] if sent.verb == "complete" else [])
+                return SUPERSEDED if sent.verb == "complete" else Step()
+            if not is_renewing.is_set():
+                is_renewing.set()
+                return renewal
+            if renewal is TOO_LATE and sent.verb != "resolve" and not has_read.is_set():
+                return LOST
+            return TOO_LATE if sent.verb == "resolve" else EXPIRED
+
+        settings: dict[str, Any] = {"lease_ms": 600_000, "heartbeat_s": 0.1, "lock_directory": None}
+        with mock.patch.object(self.script, "next_step", answer):
+            worker = viewq.Worker(self.zone, "w", "q", handle, **settings)
+            self.assertRaises(viewq.SessionEndedError, worker.run)
+        return results
+
+    def test_a_finished_task_that_it_has_only_read_of_in_the_new_era_is_resumed(self) -> None:
+        kept = TASK | {"token": 6, "lease_ms": 0}
+        read = Step(body={"worker": "w", "held": [kept]})
+        learning = TOO_LATE, TOO_LATE, read, TOO_LATE, EXPIRED, opened(kept | {"resumed": 1})
+
+        self.work(OPENED, CLAIMED, Step(), *learning, Step(), Step())
+
+        self.assertEqual(self.resumed, [False, True])
 
     def test_a_crash_loop_does_not_lengthen_that_lease_at_each_turn(self) -> None:
         seen = self.play(opened(TASK | {"resumed": 4}), SUPERSEDED)

@@ -27,6 +27,10 @@ class TaskError(ViewqError):
     cause: str | None = None  # Such as "cycle", for an `add_after`.
 
 
+class RevokedError(TaskError):
+    """An `extend` was applied, but its claim's token or its session has ended since."""
+
+
 class SessionEndedError(ViewqError):
     """The session was superseded or has expired, and nothing was applied. Open another."""
 

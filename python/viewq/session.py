@@ -3,7 +3,7 @@
 from collections.abc import Mapping, Sequence
 from typing import Any, Literal
 
-from viewq.errors import TaskError
+from viewq.errors import RevokedError, TaskError
 from viewq.records import (
     Change,
     Claim,
@@ -109,7 +109,8 @@ class Session:
         """Starts the lease again. The result says whether a cancel was requested."""
         answer = self._write("extend", _given(task=task.id, token=task.token, lease_ms=lease_ms))
         if answer.get("revoked"):
-            raise TaskError("stale_token", "The task was taken away while the answer was awaited.")
+            message = "The task was taken away while the answer was awaited."
+            raise RevokedError("stale_token", message)
         return Change.of(answer)
 
     def cancel(self, task_id: str) -> Change:

@@ -8,14 +8,14 @@ import queue
 import threading
 import time
 import uuid
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass
 from typing import TypeVar
 
 from viewq import background, clock
 from viewq.cancelling import Scope
 from viewq.device_lock import DeviceLock
-from viewq.errors import AccessError, OutcomeUnknownError, TaskError, ViewqError
+from viewq.errors import AccessError, OutcomeUnknownError, RevokedError, TaskError, ViewqError
 from viewq.job import HALTING_SHARE, Job, Tenure
 from viewq.outcome import LOG, UNWANTED, Completion, Return, outcome_of, refused
 from viewq.records import Change, Claim, Order
@@ -92,6 +92,10 @@ class _Held(Tenure):
         lease_s = self.lease_ms / 1000
         if self.hidden_spare_halts_by == -math.inf and clock.now() > self.leased_at + lease_s / 3:
             self.hidden_spare_halts_by = time.monotonic() + lease_s
+        self.doubt()
+
+    def doubt(self) -> None:
+        """Halts its handler, and leaves it to the next renewal or report whether it is held."""
         self.lapse()
         self.renew_at = -math.inf
 
@@ -128,6 +132,11 @@ class _Held(Tenure):
         return isinstance(self.outcome, Completion) or self.full_report.was_turned_away
 
 
+def _claim_in_any_era(task: Claim) -> object:
+    """A restore or recovery ends the session, and changes the tokens."""
+    return task.id, task.enqueued_at, task.attempt
+
+
 @dataclass(frozen=True)
 class _Holdings:
     session: Session
@@ -135,6 +144,15 @@ class _Holdings:
     tasks: list[Claim]
     is_truncated: bool
     leases_ms: dict[str, int]
+
+    def settle_unlisted(self, unlisted: Iterable[_Held]) -> None:
+        """A read works in a new era too, and does not say that the session has expired."""
+        listed = {_claim_in_any_era(task) for task in self.tasks if task.enqueued_at}
+        for held in unlisted:
+            if not self.is_new and _claim_in_any_era(held.task) in listed:
+                held.doubt()
+            else:
+                held.tell("lost")
 
 
 class WorkerLoop:
@@ -513,12 +531,15 @@ class WorkerLoop:
         self._plan_check()
         self._may_inherit |= is_reopened
 
-        def key(task: Claim) -> object:  # A restore ends the session, and changes the tokens.
-            return (task.id, task.enqueued_at, task.attempt) if is_reopened else task.token
+        def key(task: Claim) -> object:
+            return _claim_in_any_era(task) if is_reopened else task.token
 
-        unlisted = {key(held.task): held for held in self._held if "lost" not in held.told}
         for each in self._held:
             each.is_report_in_doubt = False
+            # It was only read of, perhaps in the new era, where a token does not show its age.
+            if is_reopened and not (each.is_begun or each.alone_with):
+                each.tell("lost")
+        unlisted = {key(held.task): held for held in self._held if "lost" not in held.told}
         for task in found.tasks:
             held = unlisted.get(key(task))
             # Any other opening may be another process's, since a restore takes the count back.
@@ -530,8 +551,7 @@ class WorkerLoop:
         # Beyond the end of a cut list, renewals decide. Those of a new session cannot, since they
         # would not show that another process has had the task meanwhile.
         if is_reopened or not found.is_truncated:
-            for held in unlisted.values():
-                held.tell("lost")
+            found.settle_unlisted(unlisted.values())
         self._may_inherit &= found.session.is_held_truncated and bool(found.tasks)
 
     def _adopt(self, task: Claim, lease_ms: int, outcome: Completion | Return | None) -> None:
@@ -596,7 +616,9 @@ class WorkerLoop:
             return  # The task's other report decides.
         if held is None and code in _CALLED_OFF:
             return  # The claim has taken nothing, or the read is made again.
-        if held is not None and isinstance(error, TaskError):
+        if held is not None and isinstance(error, RevokedError):
+            held.doubt()  # A recovery that has kept the renewal, and the task, says so too.
+        elif held is not None and isinstance(error, TaskError):
             self._check_at = -math.inf
             LOG.warning("Task %r has been taken from %r.", held.task.id, self._plan.name)
             held.tell("lost")

@@ -24,7 +24,7 @@ public final class Operation<T> extends Call<T> {
   // A device extends its lease in order to know that it may move.
   private static Reply unlessExtendedAndLost(Reply reply) {
     if (reply.hasChanged() && reply.getRevokedCount() > 0) {
-      throw ViewqException.of(LOST_SINCE);
+      throw ViewqException.of(LOST_SINCE.toBuilder().addAllRevoked(reply.getRevokedList()).build());
     }
     return reply;
   }

@@ -124,7 +124,9 @@ final class KnownMap {
         .map(Site::getNodesList)
         .orElseGet(
             () ->
-                map.getNodesList().stream().map(NodeAddress::getNumber).collect(Collectors.toList()));
+                map.getNodesList().stream()
+                    .map(NodeAddress::getNumber)
+                    .collect(Collectors.toList()));
   }
 
   /**

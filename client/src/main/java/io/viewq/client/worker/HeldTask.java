@@ -103,6 +103,11 @@ final class HeldTask {
     if (hiddenSpareHaltsBy == 0 && now > leasedAt + leaseMillis / 3) {
       hiddenSpareHaltsBy = awake + leaseMillis;
     }
+    doubt();
+  }
+
+  /** Halts its handler, and leaves it to the next renewal or report whether it is held. */
+  void doubt() {
     sureUntil = 0;
     renewAt = 0;
   }

@@ -490,17 +490,20 @@ final class WorkerLoop {
     if (session == null && !isReopened) {
       return; // A renewal has found the session expired since.
     }
-    // A restore ends the session, and changes the tokens.
     Function<ClaimedTask, Object> key =
-        isReopened
-            ? task -> List.of(task.getId(), task.getEnqueuedAtMs(), task.getAttempt())
-            : ClaimedTask::getToken;
+        isReopened ? WorkerLoop::claimInAnyEra : ClaimedTask::getToken;
     session = found.session;
     isUnsure = false;
     planCheck();
     mayInherit |= isReopened;
     readAt = 0;
-    held.forEach(task -> task.isReportInDoubt = false);
+    for (HeldTask task : held) {
+      task.isReportInDoubt = false;
+      // It was only read of, perhaps in the new era, where a token does not show its age.
+      if (isReopened && !task.isBegun && task.aloneWith == null) {
+        task.tell(StopReason.LOST);
+      }
+    }
     Map<Object, HeldTask> unlisted = new HashMap<>();
     held.stream().filter(it -> !it.isLost()).forEach(it -> unlisted.put(key.apply(it.task), it));
     for (HeldTask listed : found.tasks) {
@@ -522,9 +525,25 @@ final class WorkerLoop {
     // Beyond the end of a cut list, renewals decide. Those of a new session cannot, since they
     // would not show that another process has had the task meanwhile.
     if (isReopened || !found.isTruncated) {
-      unlisted.values().forEach(task -> task.tell(StopReason.LOST));
+      Set<Object> listed = new HashSet<>();
+      found.tasks.stream()
+          .filter(it -> it.task.hasEnqueuedAtMs())
+          .forEach(it -> listed.add(claimInAnyEra(it.task)));
+      for (HeldTask task : unlisted.values()) {
+        // A read works in a new era too, and does not say that the session has expired.
+        if (!isReopened && listed.contains(claimInAnyEra(task.task))) {
+          task.doubt();
+        } else {
+          task.tell(StopReason.LOST);
+        }
+      }
     }
     mayInherit &= found.session.isHeldTruncated() && !found.tasks.isEmpty();
+  }
+
+  /** A restore or recovery ends the session, and changes the tokens. */
+  private static Object claimInAnyEra(ClaimedTask task) {
+    return List.of(task.getId(), task.getEnqueuedAtMs(), task.getAttempt());
   }
 
   private void adopt(HeldTask task) {
@@ -594,7 +613,9 @@ final class WorkerLoop {
     if (task == null && code == ErrorCode.OPERATION_ABORTED) {
       return; // The claim has taken nothing.
     }
-    if (task != null && error instanceof TaskException) {
+    if (task != null && isRevokedRenewal(error)) {
+      task.doubt(); // A recovery that has kept the renewal, and the task, says so too.
+    } else if (task != null && error instanceof TaskException) {
       checkAt = 0;
       Outcome.LOG.warning("Task " + task.task.getId() + " has been taken from " + plan.name + ".");
       task.tell(StopReason.LOST);
@@ -621,6 +642,10 @@ final class WorkerLoop {
     } else if (!(error instanceof CancellationException)) {
       fail(error);
     }
+  }
+
+  private static boolean isRevokedRenewal(Throwable error) {
+    return error instanceof TaskException && ((TaskException) error).reply().getRevokedCount() > 0;
   }
 
   private void fail(Throwable error) {
