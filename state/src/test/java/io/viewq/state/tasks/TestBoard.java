@@ -204,6 +204,8 @@ final class TestBoard {
       if (reply != null) {
         return reply;
       }
+      // It may be waiting for these, and whole timers would change what the test has set up.
+      board.tables().pendingLinks().linkSome(board.tables());
     }
   }
 
