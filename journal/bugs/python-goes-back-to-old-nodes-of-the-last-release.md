@@ -2,7 +2,7 @@
 
 Topic: The cluster
 
-Open. [The design](../decisions/clients-and-moved-sites.md) foresaw it, and a model that tested the devices showed it on real nodes. The manual had promised the opposite.
+[The design](../decisions/clients-and-moved-sites.md) foresaw it, and a model that tested the devices showed it on real nodes. The manual had promised the opposite.
 
 **How it shows.**
 
@@ -15,6 +15,8 @@ The read got `task_not_found` in three pauses of three, and the old side acknowl
 
 **Cause.** Over HTTP the node checks `Viewq-Promoted`, and 0.5.0 ignores it. The client cannot tell such a node from one that rightly answers for another site with an old map, since it has no table of zones.
 
-**Until then.** Stop the old nodes, or have them fenced.
+**Fix.** A client that has been served under the promotion adds `+promoted` to `Viewq-Cluster`, which 0.5.0 refuses. [The design](../decisions/clients-and-moved-sites.md#old-nodes-of-050) has the options, and what is left. The steps above then gave the right answer in three pauses of three. The recipe has the same rule, and was tried only against scripted nodes.
 
-**Tests.** `test_standby_site.py` asserts the wrong outcome.
+**Cost.** One more header after a promotion, and one refused copy for each node of 0.5.0 that has the new map.
+
+**Tests.** Four in `test_standby_site.py`, which replace the one that asserted the wrong outcome, one in `test_recipe.py`, and `PromotedHeaderTest`.

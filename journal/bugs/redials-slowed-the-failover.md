@@ -8,4 +8,4 @@ That release had each client replace a lost standby connection within 2 s. A war
 
 The Java client now picks a moment within 10 s. In that study, three runs in turn gave 776, 257 and 185 ms before, and 101, 119 and 112 ms after, with 10 million tasks on one machine of 32 cores.
 
-The cost is that a client is longer without a standby, so a second fault within 10 s meets more handshakes. That has not been measured. The Python client and the recipe still use 2 s. `PacingTest` has the limits.
+The cost is that a client is longer without a standby, so a second fault within 10 s meets more handshakes. That has not been measured. The Python client and the recipe [have the same rule](../decisions/no-dial-for-lateness.md). `PacingTest` has the limits.

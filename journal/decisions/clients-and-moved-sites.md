@@ -37,10 +37,28 @@ A second turn asks the other nodes that the client has heard of. In Java an exce
 
 The first plan for a switch was to have the old nodes list the host among `standby_nodes`. That fails in Python, which takes the standby's page only if its map is newer, and after a switch it is the same. So a client that keeps its site's nodes now also keeps some of those at which the site serves.
 
+## Old nodes of 0.5.0
+
+They ignore the header, and a tester [showed the loss](../bugs/python-goes-back-to-old-nodes-of-the-last-release.md) that this design had accepted.
+
+| option | why not |
+|---|---|
+| Drop every answer from an older map | The old side has then applied the request, and its robots do that task too |
+| Ping each connection first, as Java does | A balancer can take the next request to another node |
+| Refuse all older maps from the moment that the client hears of any promotion | A cut-off site of 0.5.0 would lose its devices, once they had asked the standby for the map |
+| Give the client a table of zones | It does not fit the recipe |
+| **Make 0.5.0 refuse the request, by `Viewq-Cluster: ID+promoted`** | Chosen. It takes that for another cluster's id, before it applies anything. This release drops the suffix |
+
+The refusal has the node's `Viewq-Map`. If that is not older, as at a fenced node or after going back to 0.5.0, the client leaves the guard out at that address. It then drops any answer from an older map, and guards again.
+
+The guard begins when a call has been *served* under a map with the promotion. A site that can do that is not cut off, so its nodes get that map too. That spares the client the question of which site its zone is in.
+
 ## What is left
 
 - A client that starts after the promotion, and reaches only unfenced old nodes, has heard of nothing and is served there. So is one that has never lost them.
-- The host must run this release. For HTTP clients the old nodes must too, since 0.5.0 ignores the header.
+- The host must run this release.
+- If one balancer has both fenced and unfenced nodes of 0.5.0 behind it, a copy without the guard can be applied at the old side. Its answer is dropped, so nothing confirmed is lost, and `gap` lists the task.
+- An HTTP client that has been served under a promotion's map waits at any node of 0.5.0 with an older one, even for another site that is cut off.
 - The header names the newest hundred promotions that still have a fence, and an HTTP client keeps only the newest header.
 - The Java client cannot see how a token narrows a prefix. If it reads the empty prefix with one site's token, has heard of another site's promotion, and its own site has been cut off since before that, the read waits for the uplink.
 

@@ -33,6 +33,8 @@ Only Linux was run. The tests model the others. Java cannot learn that its monot
 
 An earlier entry rejected the last, because a mere correction halts a robot. That now happens only where nothing better exists. What stays unseen there is a step back that equals the sleep to within 250 ms, and a wall clock that itself stops in a sleep.
 
+No Worker can see those. Its only readings are the two clocks, and after either both read just what they would have read had the device never slept. Only a node can tell, and the first renewal after waking asks one. To ask before every `job.check()` would halt a robot in each gap of its Wi-Fi, which leases exist to bridge. What is needed is a third clock, and on macOS Java 8 has none without native code.
+
 Since that clock can jump, waits that must not end early go by the monotonic one: `job.sleep`, and the wait for an earlier session's lease. Java did so already.
 
 ## Python's waits

@@ -42,8 +42,29 @@ These now wait out the lease after a crash, where they went on at once:
 - A Python program in a new container, unless it was the old one's first process. The old one may still be running, and cannot be seen.
 - Java without util-linux's `prlimit`, as on Alpine or Android.
 
-A command whose limits are reset, as PAM may do for `sudo`, escapes the mark. So does a service that the handler only talks to. The manual names both.
+A service that the handler only talks to escapes the mark. The manual names that.
+
+## Commands whose limits are reset
+
+PAM [resets them](../bugs/successor-beside-a-command-under-su.md) for `su`, and may for `sudo`.
+
+| what shows that such a process may be the predecessor's | why not |
+|---|---|
+| It is an orphan, and younger than the predecessor | As above. Which ancestor adopts orphans cannot be read, either |
+| The same, within the predecessor's session or cgroup | `start_new_session` leaves the one, and without systemd all share the other |
+| **A flag in `coredump_filter`, beside the mark** | Chosen. It passes through `exec` of a set-uid program, and anybody can read it |
+
+The flag was rejected above as the only mark. As a second one it is consulted only for a process that has lost the first, so two robots on one computer wait only for each other's privileged commands. It is bit 7 without bit 8, which dumps private but not shared pages of persistent memory.
+A program that cannot set it, as on a kernel without core dumps, counts as unmarked and waits. A reset command that itself runs a worker has a mark again, and is found only by the `su` or `sudo` that waits for it.
 
 ## A wait that stays
 
 A tester found that a worker which is restarted after a recovery waits out its lease, since its note covers the claim's token. I tried on paper to note the attempt instead. But a spare may give the task back uncounted and claim it again, and then only the token tells the two claims apart. Adding the session's generation fails too, since a restore takes that back. So there is no proof, and the manual now says so.
+
+A second attempt found a way to know the claim: at level 4 the renewal of tokens could keep a task's first token, and `held` could show it. That costs an ordinary request nothing. It was not built, because it proves too little. Take two histories:
+
+1. The robot's program stops. The cluster is lost, and restored.
+2. The robot's program stops. A spare opens its name, waits out the lease and moves. It is cut off, the cluster is lost, and the restore lacks the spare's session.
+
+The restarted program finds the same file, the same processes and the same cluster in both. In the second it must wait, so it must in the first. Going on would rest on the operator's having stopped every robot, which a Worker does not assume elsewhere.
+The wait is for what is left of the lease, which runs down during the quarantine. So it is long only if the resume follows the recovery within minutes. `DeviceLockTest` keeps its known issue.

@@ -17,8 +17,8 @@ Models that tested or mended 0.4.0 suspected these from reading the code. None h
 ## Clients and Workers
 
 - A replayed opening of a superseded session lists its successor's later claims in `held`. Workers renew first, but a plain loop over them would move. That was seen once.
-- After a restore, an older process that opens first may move beside a successor that is cut off.
-- Children of `fork` inherit the SIGTERM handler of `examples/robot.py`, so `terminate()` would not stop them.
+- After a restore, an older process that opens first may move beside a successor that is cut off. [Fixed in 0.6.0](../bugs/older-worker-beside-a-hidden-spare.md).
+- Children of `fork` inherit the SIGTERM handler of `examples/robot.py`, so `terminate()` would not stop them. [Fixed in 0.6.0](../bugs/example-robots-children-ignored-sigterm.md).
 
 ## Seen once
 

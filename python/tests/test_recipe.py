@@ -2,6 +2,7 @@
 
 import dataclasses
 import functools
+import queue
 import re
 import socket
 import time
@@ -84,6 +85,22 @@ class RecipeTest(ScriptedTest):
 
                 self.assertEqual((len(seen), len(idle_in(recipe))), (2, 2))
             self.assertEqual(self.script.connections, dialled)
+
+    def test_nodes_that_are_slow_to_answer_are_dialled_ever_more_seldom(self) -> None:
+        recipe, pauses = self.load(), []
+
+        class Ended(queue.Queue[object]):
+            def get(self, block: bool = True, timeout: float | None = None) -> object:
+                pauses.append(int(timeout or 0))
+                eventually(lambda: len(seen) == len(pauses))
+                return super().get(block and len(pauses) == 4)
+
+        recipe["queue"] = types.SimpleNamespace(Queue=Ended, Empty=queue.Empty)
+        recipe["random"] = types.SimpleNamespace(random=float, uniform=max)
+        seen = self.play(SILENT, SILENT, SILENT, Step())
+        self.cancel(recipe)
+
+        self.assertEqual(pauses, [1, 2, 4, 4])
 
     def test_without_a_session_the_copy_that_lost_is_hung_up_on(self) -> None:
         recipe = self.load_with_standby()

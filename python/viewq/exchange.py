@@ -168,8 +168,8 @@ class Exchange:
         """If the nodes are only busy, a fleet that dialled at once would keep them so."""
         if not self._is_dial_due and (self._nodes.seem_busy() or self._dials >= _PROMPT_DIALS):
             self._is_dial_due = True
-            pause_s = max(_DIAL_AFTER_S, 2 * self._nodes.hedge_delay_s())
-            self._due = now + pause_s * (1 + random.random())
+            pause_s = max(_DIAL_AFTER_S, 2 * self._nodes.hedge_delay_s()) * 2 ** min(self._dials, 2)
+            self._due = now + min(pause_s, 4 * _DIAL_AFTER_S) * (1 + random.random())
             return
         self._dials += 1
         self._hedge(now)

@@ -181,8 +181,8 @@ final class HttpConnection {
     line.use = Use.COPY;
 
     Call call = calls.element();
-    Duration late = times.lateAfter(call.request(), tries++ / nodes.size());
-    Duration dial = late.plus(times.dialAfter());
+    Duration late = times.lateAfter(call.request(), tries / nodes.size());
+    Duration dial = late.plus(times.dialAfter(tries++));
     deadlines.set(expiry, idleAt(nodes.getFirst()) == null ? dial : late);
     line.send(call.request(), call.authorization(), dial.plus(RecipeTimes.HANG_UP_AFTER));
   }

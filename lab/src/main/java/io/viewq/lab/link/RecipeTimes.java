@@ -32,9 +32,10 @@ public final class RecipeTimes {
     return request.longestWait().plusMillis((long) (patienceIn(round) * sizeOf(request)));
   }
 
-  /** Returns how much later a late request may dial. */
-  Duration dialAfter() {
-    return spread(Duration.ofMillis((long) Math.max(DIAL_AFTER_MILLIS, 2 * patienceMillis)));
+  /** Returns how much later a late request may dial. Its copies count from 0. */
+  Duration dialAfter(int copy) {
+    double millis = Math.max(DIAL_AFTER_MILLIS, 2 * patienceMillis) * (1 << Math.min(copy, 2));
+    return spread(Duration.ofMillis((long) Math.min(millis, 4 * DIAL_AFTER_MILLIS)));
   }
 
   Duration pauseAfter(int round) {

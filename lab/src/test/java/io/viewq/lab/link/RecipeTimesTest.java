@@ -18,9 +18,10 @@ class RecipeTimesTest {
     assertThat(patienceAfter(1, 5_000)).as("one failover says little").isEqualTo(200);
     assertThat(patienceAfter(3, 400)).isEqualTo(800);
     assertThat(patienceAfter(3, 5_000)).isEqualTo(2_000);
-    assertThat(times.dialAfter()).isBetween(Duration.ofSeconds(4), Duration.ofSeconds(8));
+    assertThat(times.dialAfter(0)).isBetween(Duration.ofSeconds(4), Duration.ofSeconds(8));
     assertThat(patienceAfter(11, 10)).isEqualTo(100);
-    assertThat(times.dialAfter()).isBetween(Duration.ofSeconds(1), Duration.ofSeconds(2));
+    assertThat(times.dialAfter(0)).isBetween(Duration.ofSeconds(1), Duration.ofSeconds(2));
+    assertThat(times.dialAfter(9)).isBetween(Duration.ofSeconds(4), Duration.ofSeconds(8));
   }
 
   private long patienceAfter(int answers, long tookMillis) {
