@@ -44,11 +44,6 @@ Seed 818 then waited for ever. An image was exposed, caught up and was admitted.
 
 A node now notes the furthest count by which it has been exposed, once its replicas have had their 2 s to sync the fact, and ignores any that goes no further. The note lies in `peers-synced`, so an older image takes it back too.
 Making the node's count leap past the evidence would be exact, but the leap would have to be durable before any peer saw it, or a crash would look like a restored memory.
-What is left: an image that is taken *after* an exposure is not exposed until the node has passed its former count. `FailureDetectorTest.anImageIsExposedAgainOnlyForAFurtherLoss` has both sides of the rule.
+`FailureDetectorTest.anImageIsExposedAgainOnlyForAFurtherLoss` has both sides of the rule.
 
-## Still open
-
-A model that tested the fix lost a task in two ways, with two images of three and the third node up. Neither is worse than before the fix.
-
-- In a group that has ever been recovered, a witness without a seat in the *image's* last view is ignored. That is the last row of the choices above.
-- If the witness reaches only one image for over 2 s, that one leads a flush which counts the other.
+[Three ways around this fix](images-that-the-third-node-did-not-expose.md) were closed later.

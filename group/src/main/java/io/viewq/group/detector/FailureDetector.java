@@ -135,7 +135,7 @@ public final class FailureDetector {
       Clock clock,
       Output output) {
     this.self = self;
-    this.atStart = atStart;
+    this.atStart = atStart.following(witnessed.of(self));
     this.syncs = syncs;
     this.witnessed = witnessed;
     this.clock = clock;
@@ -248,17 +248,19 @@ public final class FailureDetector {
 
   /**
    * Whether the replicas have already forgotten their admissions for the loss that this shows. They
-   * may have caught up since, and a peer that was away would otherwise condemn them again.
+   * may have caught up since, and a peer that was away would otherwise condemn them again. The disk
+   * has counted on from the image, so a lower count from after that shows a new loss.
    */
   private boolean isAnsweredFor(Milestone seen) {
-    return witnessed.of(self).covers(seen);
+    Milestone note = witnessed.of(self);
+    return note.covers(seen) && !seen.isSince(note);
   }
 
   /** The note is kept with those of the peers, and so goes back with any later image. */
   private void noteAnswered(Peer peer) {
     Milestone exposure = peer.exposure;
     if (exposure != null && awake.now() >= peer.ignoredUntil && !isAnsweredFor(exposure)) {
-      witnessed.note(self, exposure);
+      witnessed.note(self, atStart.exposedBy(exposure, witnessed.of(self)));
     }
   }
 

@@ -28,6 +28,28 @@ public record Milestone(long process, long incarnation, long syncs) {
     return new Milestone(process, incarnation, laterSyncs);
   }
 
+  /**
+   * Returns the note of this process that it has been exposed as an image.
+   *
+   * @param earlier the note that it found
+   */
+  Milestone exposedBy(Milestone seen, Milestone earlier) {
+    return at(earlier.covers(seen) ? earlier.syncs : seen.syncs);
+  }
+
+  /** Marks a new process as one that follows the note's, if there is a note. */
+  Milestone following(Milestone note) {
+    return isOfSameDisk(note) && !note.equals(NONE)
+        ? new Milestone(
+            (note.process << Integer.SIZE) | Integer.toUnsignedLong((int) process), incarnation, syncs)
+        : this;
+  }
+
+  /** Whether it is of the note's process, or of one that is {@link #following} that. */
+  boolean isSince(Milestone note) {
+    return process == note.process || process >>> Integer.SIZE == Integer.toUnsignedLong((int) note.process);
+  }
+
   /** Whether the other is of the same incarnation, and has come further. */
   boolean isBehind(Milestone other) {
     return incarnation == other.incarnation && syncs < other.syncs;

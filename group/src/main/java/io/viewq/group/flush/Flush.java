@@ -226,7 +226,7 @@ public final class Flush {
         intent.insistsOnColdStart
             ? FlushRules.judgeAsColdStart(local, reports)
             : FlushRules.judge(local, reports, intent.consent);
-    if (!(verdict instanceof Cut possible) || !possible.counted().contains(local.self())) {
+    if (!(verdict instanceof Cut possible) || !possible.mayBeLedBy(local.self())) {
       return null;
     }
     if (intent.era == null && NextEra.isOthersEra(local, possible, epoch)) {

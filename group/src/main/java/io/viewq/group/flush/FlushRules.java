@@ -63,6 +63,15 @@ public final class FlushRules {
       this(cause, holder, log, lineup, counted, widerQuorum, log.last());
     }
 
+    /**
+     * Whether that replica may be the candidate. A full-roster flush relies on disks that may be
+     * images, and an image is exposed only by a node that it hears. So one of those disks must be
+     * the one that hears all.
+     */
+    boolean mayBeLedBy(NodeId node) {
+      return (cause == Cause.FULL_ROSTER ? widerQuorum.counted() : counted).contains(node);
+    }
+
     /** Whether it counts replicas that are not voters, and so must ask twice. */
     boolean isWide() {
       return cause != Cause.FAILOVER;

@@ -218,7 +218,7 @@ public final class Search {
         if (!nextEra.isWithheld()) {
           word.prolong();
         }
-        boolean eligible = willing && cut.counted().contains(local.self());
+        boolean eligible = willing && cut.mayBeLedBy(local.self());
         yield eligible && now - feasibleSince >= delayMillis(cut, reports, isStillServed)
             ? candidacy(cut, seatedAmong(reports, cut.lineup()), consent)
             : null;
@@ -330,6 +330,6 @@ public final class Search {
   private boolean mightBeCandidate(NodeId node, @Nullable ReplicaReport report, Cut cut) {
     return report == null
         ? local.suspicions().trusts(node) && local.suspicions().paceOf(node) == Pace.GOOD
-        : report.willing() && cut.counted().contains(node);
+        : report.willing() && cut.mayBeLedBy(node);
   }
 }

@@ -7,7 +7,6 @@ import io.viewq.group.DeliveryGate;
 import io.viewq.group.Epoch;
 import io.viewq.group.Group;
 import io.viewq.group.GroupConfig;
-import io.viewq.group.Incarnation;
 import io.viewq.group.NodeId;
 import io.viewq.group.RosterStatus;
 import io.viewq.group.Status;
@@ -82,6 +81,7 @@ public final class Replica implements Group {
   private final QuietWatch quiet;
   private final CatchUp catchUp;
   private final StableNotes stableNotes;
+  private final ImageWitnesses witnesses;
 
   private CompletableFuture<Void> foundingRecorded = CompletableFuture.completedFuture(null);
   private boolean isDiskRefusing;
@@ -118,6 +118,7 @@ public final class Replica implements Group {
     quiet = new QuietWatch(local);
     catchUp = new CatchUp(local);
     stableNotes = new StableNotes(local);
+    witnesses = new ImageWitnesses(local);
     local.log().onStable(this::onStable);
     noteStableView();
   }
@@ -196,6 +197,7 @@ public final class Replica implements Group {
   }
 
   private void onProbe(NodeId from, Probe probe) {
+    witnesses.onReport(from, probe.report());
     probe
         .report()
         .log()
@@ -510,18 +512,10 @@ public final class Replica implements Group {
 
   /**
    * Says that a peer has seen this node further on than its disk, which is thus an old image, and
-   * must not count as intact. That is no news if a recovery has gone on from the image without that
-   * peer: the group's history is then the image's own.
+   * must not count as intact.
    */
   public void distrustDisk(NodeId witness) {
-    View last = local.log().lastView();
-    boolean isOfFormerHistory =
-        last != null
-            && last.lineup().era() > 0
-            && last.roster().incarnationOf(witness).equals(Incarnation.NONE);
-    if (!isOfFormerHistory) {
-      local.state().forgetFormerAdmission();
-    }
+    witnesses.onExposure(witness);
   }
 
   /** Passes on the failure detector's suspicion of a peer that is out of contact. */

@@ -1,5 +1,6 @@
 package io.viewq.group.detector;
 
+import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.viewq.group.Clock;
@@ -188,6 +189,33 @@ final class FailureDetectorTest implements Clock {
     run(200);
 
     assertThat(b.verdicts).containsExactly(verdict);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anImageFromAfterAnExposureIsExposedBeforeItHasPassedTheFormerCount(boolean restarts) {
+    b.syncs = 1_000;
+    run(100);
+    goBackTo(10, /* process= */ 98);
+    run(2_200);
+    if (restarts) {
+      goBackTo(10, /* process= */ 99);
+    }
+    b.syncs = 30;
+    run(200);
+
+    goBackTo(20, /* process= */ 100);
+    run(200);
+
+    assertThat(b.verdicts).containsExactly("image");
+  }
+
+  private void goBackTo(long syncs, long process) {
+    a.socket.clear();
+    b.socket.clear();
+    b.verdicts.clear();
+    b.syncs = syncs;
+    b.start(process, new Incarnation(b.incarnation.disk(), process));
   }
 
   @Test

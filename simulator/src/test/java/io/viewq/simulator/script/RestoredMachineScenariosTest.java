@@ -73,10 +73,11 @@ final class RestoredMachineScenariosTest extends DeviceStory {
 
   /** The third node, whose log lacks the task too, is out of the other image's reach at first. */
   @ParameterizedTest
-  @ValueSource(ints = {0, 1_000})
+  @ValueSource(ints = {0, 1_000, 10_000})
   void twoImagesWithoutMemoryAreExposedByTheThirdAfterAPowerCut(int unreachableMillis) {
     startTwoImagesOfWhichOneMissesTheThird();
     story.runFor(ofMillis(unreachableMillis));
+    assertThat(story.isReady(A)).isFalse();
     story.mend();
     assertNoViewForms(A, B, C);
 
@@ -89,12 +90,36 @@ final class RestoredMachineScenariosTest extends DeviceStory {
   }
 
   @Test
-  @KnownIssue("a witness's evidence travels only to the image itself")
-  void anImageThatMissesTheThirdForLongerIsCountedAndATaskIsLost() {
+  void anEmptyDiskDoesNotJoinAnImageToTheThirdThatWouldExposeIt() {
     startTwoImagesOfWhichOneMissesTheThird();
-    story.runFor(ofSeconds(5));
+    story.wipe(A);
+    story.start(A);
+    story.runFor(ofSeconds(10));
 
-    assertThat(story.stateOf("x", A)).isEqualTo(TaskState.TASK_STATE_UNSPECIFIED);
+    assertThat(story.isReady(A)).isFalse();
+    story.mend();
+    assertNoViewForms(A, B, C);
+  }
+
+  @Test
+  void twoImagesOfARecoveredGroupAreExposedByTheThirdThatHasJoinedSince() {
+    story.dismissCheckers();
+    story.wipe(B, C);
+    story.start(B);
+    story.runUntil("the word is taken", () -> story.node(A).recover(0, Consent.TO_ANY_LOG));
+    story.runUntil("two serve", () -> story.isReady(A) && story.isReady(B));
+    Node.Image ofA = story.node(A).image();
+    Node.Image ofB = story.node(B).image();
+    story.start(C);
+    story.runUntil("the third has joined", () -> story.isReady(C));
+    story.runFor(ofSeconds(1));
+
+    story.node(A).rollBack(ofA);
+    story.node(B).rollBack(ofB);
+    story.reboot(A, B, C);
+    story.start(A, B, C);
+
+    assertNoViewForms(A, B, C);
   }
 
   private void startTwoImagesOfWhichOneMissesTheThird() {
