@@ -103,7 +103,8 @@ public final class MemoryStore implements Store {
 
   @Override
   public Snapshot snapshot() {
-    return new Frozen(checkpoint, new TreeMap<>(settledRows()).entrySet().iterator());
+    MemoryStore frozen = copy();
+    return new Frozen(checkpoint, frozen, frozen.rows.entrySet().iterator());
   }
 
   @Override
@@ -195,8 +196,18 @@ public final class MemoryStore implements Store {
   }
 
   /** A chunk is a run of keys and values, each after its four-byte length. */
-  private record Frozen(Checkpoint checkpoint, Iterator<Map.Entry<byte[], byte[]>> rest)
-      implements Snapshot {
+  private record Frozen(Checkpoint checkpoint, Store store, Iterator<Map.Entry<byte[], byte[]>> rest)
+      implements ReadableSnapshot {
+    @Override
+    public byte @Nullable [] get(Table table, byte[] key) {
+      return store.get(table, key);
+    }
+
+    @Override
+    public Cursor scan(Table table, byte[] from, byte[] to) {
+      return store.scan(table, from, to);
+    }
+
     @Override
     public CompletableFuture<Optional<byte[]>> next() {
       List<byte[]> parts = new ArrayList<>();

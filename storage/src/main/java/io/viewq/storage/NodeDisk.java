@@ -56,6 +56,9 @@ public interface NodeDisk {
   CompletableFuture<String> setAside(
       int group, CopyRoom.Request room, OutrankedCopies.Filler state, List<byte[]> undelivered);
 
+  /** Runs work that blocks, and writes with {@link #setTasksAside}, in turn with those copies. */
+  CompletableFuture<Void> listAside(Runnable work);
+
   /**
    * Returns the latest {@linkplain io.viewq.group.Split#isBackup backup} of each group that has
    * been set aside here.

@@ -50,6 +50,7 @@ public final class NodeStorage implements NodeDisk, AutoCloseable {
   private final SpaceWatch space;
   private final PeerMilestones peerMilestones;
 
+  private final Executor settingAside;
   private final OutrankedCopies outranked;
   private final WholeFile addressFile;
   private final RealDisk disk;
@@ -122,7 +123,8 @@ public final class NodeStorage implements NodeDisk, AutoCloseable {
         .ifPresent(home -> threads.start("mark-copy", 1).execute(() -> marks.keepCopied(home)));
     space = own(new SpaceWatch(disk, directory.log(), state.stores(), headroom));
     threads.start("space-watch", 1).execute(space::run);
-    outranked = own(new OutrankedCopies(config, disk, clock, threads.start("set-aside", 1)));
+    settingAside = threads.start("set-aside", 1);
+    outranked = own(new OutrankedCopies(config, disk, clock, settingAside));
   }
 
   /**
@@ -180,6 +182,11 @@ public final class NodeStorage implements NodeDisk, AutoCloseable {
     return outranked
         .add(group, state, undelivered, () -> space.copyRoom().reserve(room))
         .thenApply(Path::toString);
+  }
+
+  @Override
+  public CompletableFuture<Void> listAside(Runnable work) {
+    return CompletableFuture.runAsync(work, settingAside);
   }
 
   @Override

@@ -1,5 +1,9 @@
 package io.viewq.node.host;
 
+import io.viewq.storage.disk.DiskFullException;
+import io.viewq.rows.DraftStore;
+import io.viewq.rows.ReadableSnapshot;
+import io.viewq.storage.disk.CopyRoom;
 import io.viewq.cluster.topology.EraGrant;
 import io.viewq.group.Era;
 import io.viewq.group.NodeId;
@@ -77,8 +81,34 @@ record NodeRecords(HostContext node, int group) implements HostRecords {
         };
     return node.storage()
         .setAside(group, room(), listing, entries)
-        .whenComplete(this::report)
-        .thenAccept(_ -> {});
+        .thenAccept(place -> report(place, null))
+        .exceptionallyCompose(failure -> listWithoutCopy(state, entries, failure))
+        .whenComplete(
+            (_, failure) -> {
+              if (failure != null) {
+                report(null, failure);
+              }
+            });
+  }
+
+  /**
+   * The recovery goes on from that very state, so only what the entries add is at stake. And a
+   * group that waited for room could not be worked off to make any.
+   */
+  private CompletableFuture<Void> listWithoutCopy(
+      Snapshot state, List<byte[]> entries, Throwable failure) {
+    if (!DiskFullException.isCauseOf(failure) || !(state instanceof ReadableSnapshot rows) || group == node.cluster().directory()) {
+      return CompletableFuture.failedFuture(failure);
+    }
+    return node.storage()
+        .listAside(() -> new LeftOutFiles(node, group).write(new DraftStore(rows), entries))
+        .thenRun(
+            () ->
+                LOG.error(
+                    "group {} is recovered without operations that this node holds. They may have"
+                        + " been acknowledged. The disk has no room for a copy of the group, so"
+                        + " only their tasks and events are written to set-aside/",
+                    group));
   }
 
   private CompletableFuture<Void> copyAside(

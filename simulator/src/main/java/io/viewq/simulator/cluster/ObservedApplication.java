@@ -1,5 +1,8 @@
 package io.viewq.simulator.cluster;
 
+import io.viewq.rows.Table;
+import io.viewq.rows.Cursor;
+import io.viewq.rows.ReadableSnapshot;
 import io.viewq.group.Application;
 import io.viewq.group.Checkpoint;
 import io.viewq.group.Delivery;
@@ -148,7 +151,7 @@ final class ObservedApplication implements Application {
         lane, CompletableFuture.completedFuture(call).thenComposeAsync(Supplier::get, lane));
   }
 
-  private final class SlowSnapshot implements Snapshot {
+  private final class SlowSnapshot implements ReadableSnapshot {
     private final Snapshot snapshot;
 
     SlowSnapshot(Snapshot snapshot) {
@@ -163,6 +166,16 @@ final class ObservedApplication implements Application {
     @Override
     public CompletableFuture<Optional<byte[]>> next() {
       return onDisk(snapshot::next);
+    }
+
+    @Override
+    public byte @Nullable [] get(Table table, byte[] key) {
+      return ((ReadableSnapshot) snapshot).get(table, key);
+    }
+
+    @Override
+    public Cursor scan(Table table, byte[] from, byte[] to) {
+      return ((ReadableSnapshot) snapshot).scan(table, from, to);
     }
 
     @Override

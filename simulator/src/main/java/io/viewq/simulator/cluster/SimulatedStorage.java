@@ -156,6 +156,13 @@ final class SimulatedStorage implements NodeDisk, DiskSpace {
     return copied;
   }
 
+  @Override
+  public CompletableFuture<Void> listAside(Runnable work) {
+    return node.canSetAside
+        ? CompletableFuture.runAsync(work, storing)
+        : CompletableFuture.failedFuture(new DiskFullException("the list"));
+  }
+
   /** These go to the checkers instead. */
   @Override
   public boolean setTasksAside(String name, Consumer<Consumer<byte[]>> lines) {

@@ -1,5 +1,7 @@
 package io.viewq.storage.disk;
 
+import java.util.stream.Stream;
+import java.util.Objects;
 import java.io.IOException;
 
 /** The disk has no room. The same call may succeed once space has been freed. */
@@ -8,5 +10,11 @@ public final class DiskFullException extends IOException {
 
   public DiskFullException(String path) {
     super("no space left for " + path);
+  }
+
+  /** Whether that is one, or has one among its causes. */
+  public static boolean isCauseOf(Throwable thrown) {
+    return Stream.iterate(thrown, Objects::nonNull, Throwable::getCause)
+        .anyMatch(DiskFullException.class::isInstance);
   }
 }

@@ -1,7 +1,10 @@
 package io.viewq.storage.store;
 
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.RocksDBException;
+import io.viewq.rows.Cursor;
+import io.viewq.rows.ReadableSnapshot;
 import io.viewq.group.Checkpoint;
-import io.viewq.group.Snapshot;
 import io.viewq.rows.Table;
 import java.util.List;
 import java.util.Optional;
@@ -10,8 +13,7 @@ import java.util.concurrent.Executor;
 import org.rocksdb.ReadOptions;
 
 /** Streams one group's rows. */
-final class RocksSnapshot implements Snapshot {
-
+final class RocksSnapshot implements ReadableSnapshot {
   private final Database database;
   private final Catalog.Head head;
   private final Executor sender;
@@ -31,7 +33,7 @@ final class RocksSnapshot implements Snapshot {
     this.head = head;
     this.walk =
         new RowWalk(
-            database, head.space(), tables, () -> new ReadOptions().setSnapshot(frozen.join()));
+            database, head.space(), tables, this::readOptions);
     this.sender = threads.sender();
     this.throttle = threads.throttle();
     this.frozen = frozen;
@@ -40,6 +42,25 @@ final class RocksSnapshot implements Snapshot {
   @Override
   public Checkpoint checkpoint() {
     return head.checkpoint();
+  }
+
+  private ReadOptions readOptions() {
+    return new ReadOptions().setSnapshot(frozen.join());
+  }
+
+  @Override
+  public byte @Nullable [] get(Table table, byte[] key) {
+    try (ReadOptions options = readOptions()) {
+      return database.rocks().get(database.family(table), options, head.space().qualify(key));
+    } catch (RocksDBException e) {
+      throw database.fail(e);
+    }
+  }
+
+  @Override
+  public Cursor scan(Table table, byte[] from, byte[] to) {
+    KeySpace space = head.space();
+    return new RocksCursor(database, table, readOptions(), space.qualify(from), space.qualify(to));
   }
 
   @Override

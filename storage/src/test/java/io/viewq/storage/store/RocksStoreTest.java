@@ -1,5 +1,9 @@
 package io.viewq.storage.store;
 
+import io.viewq.rows.DraftStore;
+import io.viewq.rows.ReadableSnapshot;
+import java.util.concurrent.atomic.AtomicLong;
+import io.viewq.storage.disk.CopyRoom;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -376,6 +380,28 @@ class RocksStoreTest {
       Thread.sleep(10);
     }
     assertThat(stores.failedCopies(1, 2)).isZero();
+  }
+
+  @Test
+  void aDraftHasItsSnapshotsRowsAndItsOwnWritesAndLeavesTheStoreAlone() {
+    byte[] one = {1};
+    byte[] two = {2};
+    Store store = stores.store(1);
+    store.write(at(1), rows -> rows.put(Table.RUNS, one, one));
+    try (Snapshot frozen = store.snapshot()) {
+      store.write(at(2), rows -> rows.put(Table.RUNS, one, two));
+      stores.flush().join();
+      Store draft = new DraftStore((ReadableSnapshot) frozen);
+      draft.write(at(2), rows -> rows.put(Table.RUNS, two, two));
+
+      assertThat(draft.get(Table.RUNS, one)).isEqualTo(one);
+      try (Cursor rows = draft.scan(Table.RUNS, one, new byte[] {3})) {
+        assertThat(rows.next() && rows.value()[0] == 1).isTrue();
+        assertThat(rows.next() && rows.value()[0] == 2).isTrue();
+        assertThat(rows.next()).isFalse();
+      }
+      assertThat(store.get(Table.RUNS, two)).isNull();
+    }
   }
 
   @Test
