@@ -11,31 +11,47 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.Function;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps an entry that would fork a group's store waiting until the disk has room for the fork. An
+ * Keeps an entry that would fork a group's store waiting until this node can make the fork. An
  * entry that has been applied can wait only in the store, which all of the node's groups share. For
  * the ordering thread.
  */
 final class ForkGate implements DeliveryGate {
   private static final Logger LOG = LoggerFactory.getLogger(ForkGate.class);
 
+  /** What must have become of the copy of the parent's rows before the parent goes on. */
+  enum Until {
+    BEGUN,
+    LEVEL,
+    /** The fork is skipped if the disk has no room. */
+    LEVEL_OR_REFUSED
+  }
+
   /**
-   * A fork that this node may not skip.
+   * A fork that this node is to make.
    *
    * @param store the number under which it would be stored
-   * @param mayCopyLate whether the parent goes on once room is reserved, and before all is copied
    */
-  record Due(int store, Purpose purpose, boolean mayCopyLate) {}
+  record Due(int store, Purpose purpose, Until until) {}
+
+  /** What the node would do if the parent applied a split now. */
+  interface Plan {
+    Optional<Due> dueFor(ZoneSplit split);
+
+    /** Whether it cannot tell before it has a newer map. */
+    default boolean lacksMapOf(ZoneSplit split) {
+      return false;
+    }
+  }
 
   private final int parent;
   private final Forks forks;
   private final Supplier<ZoneSet> owned;
-  private final Function<ZoneSplit, Optional<Due>> dueFor;
+  private final Plan plan;
 
   /** The stores that are being prepared, by the versions of their splits. */
   private final Map<Long, Integer> prepared = new HashMap<>();
@@ -43,16 +59,17 @@ final class ForkGate implements DeliveryGate {
   private boolean hasWarned;
 
   ForkGate(
-      int parent, Forks forks, Supplier<ZoneSet> owned, Function<ZoneSplit, Optional<Due>> dueFor) {
+      int parent, Forks forks, Supplier<ZoneSet> owned, Plan plan) {
     this.parent = parent;
     this.forks = forks;
     this.owned = owned;
-    this.dueFor = dueFor;
+    this.plan = plan;
   }
 
   /** Whether an entry relies on that copy, so that nobody else may discard it. */
   boolean needs(int store) {
-    return prepared.containsValue(store);
+    return prepared.entrySet().stream()
+        .anyMatch(it -> it.getValue() == store && !owned.get().has(it.getKey()));
   }
 
   @Override
@@ -74,10 +91,14 @@ final class ForkGate implements DeliveryGate {
   }
 
   private Optional<Obstacle> obstacleTo(ZoneSplit split) {
-    Due due =
-        split.forkInto() == 0 || owned.get().has(split.version())
-            ? null
-            : dueFor.apply(split).orElse(null);
+    if (split.forkInto() == 0 || owned.get().has(split.version())) {
+      return Optional.empty();
+    }
+    if (plan.lacksMapOf(split)) {
+      return Optional.of(
+          new Obstacle("the map that has group " + split.forkInto(), /* isLasting= */ true));
+    }
+    Due due = plan.dueFor(split).orElse(null);
     if (due == null) {
       return Optional.empty();
     }
@@ -89,12 +110,14 @@ final class ForkGate implements DeliveryGate {
       return Optional.empty();
     }
     boolean isCopying = forks.isCopying(parent, due.store());
-    if (isCopying && due.mayCopyLate()) {
+    boolean isRefused = !isCopying && forks.failedCopies(parent, due.store()) > 0;
+    if ((isCopying && due.until() == Until.BEGUN)
+        || (isRefused && due.until() == Until.LEVEL_OR_REFUSED)) {
       return Optional.empty();
     }
     String copy =
         "a copy of group %d, from which group %d is made".formatted(parent, split.forkInto());
-    if (isCopying || forks.failedCopies(parent, due.store()) == 0) {
+    if (!isRefused) {
       return Optional.of(new Obstacle(copy, /* isLasting= */ false));
     }
     if (!hasWarned) {

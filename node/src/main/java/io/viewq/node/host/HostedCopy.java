@@ -22,7 +22,6 @@ import io.viewq.service.ApplyFailure;
 import io.viewq.service.Dispatcher;
 import io.viewq.state.DispatchConfig;
 import io.viewq.state.levels.LevelSource;
-import io.viewq.state.zones.ZoneSplit;
 import io.viewq.storage.disk.CopyRoom;
 import java.util.List;
 import java.util.Optional;
@@ -59,7 +58,8 @@ public final class HostedCopy implements KeptCopy {
   private volatile int level;
   private volatile @Nullable ApplyFailure failure;
   private Optional<String> nodeObstacle = Optional.empty();
-  private boolean isHeld;
+  private boolean hasWaitedAtSplit;
+  private OptionalLong completeWhenAppliedMillis = OptionalLong.empty();
   private @Nullable CompletableFuture<Void> settingAside;
   private long setAsideAtMillis;
 
@@ -72,7 +72,7 @@ public final class HostedCopy implements KeptCopy {
   HostedCopy(
       DispatchConfig config,
       CopyZones zones,
-      Function<ZoneSplit, Optional<ForkGate.Due>> dueForks,
+      ForkGate.Plan forkPlan,
       OptionalLong completeAtMillis,
       Optional<Copy.FromReplica> fromReplica,
       HostContext node,
@@ -102,8 +102,8 @@ public final class HostedCopy implements KeptCopy {
             completeAtMillis,
             fromReplica,
             zones.firstPosition());
-    this.forkGate = new ForkGate(group, node.storage().forks(), zones::owned, dueForks);
-    copy.setDeliveryGate(forkGate);
+    this.forkGate = new ForkGate(group, node.storage().forks(), zones::owned, forkPlan);
+    copy.setDeliveryGate(node.tap().before(forkGate));
   }
 
   ForkGate forkGate() {
@@ -158,12 +158,17 @@ public final class HostedCopy implements KeptCopy {
 
   @Override
   public boolean shouldWait() {
-    return isHeld || store.isBehind();
+    return copy.obstacle().isPresent() || store.isBehind();
   }
 
-  /** Says whether it is to take nothing for now. */
-  void hold(boolean mustWait) {
-    isHeld = mustWait;
+  /** Whether it has yet to apply entries that the {@link ForkGate} has kept waiting. */
+  boolean hasEntriesBehindASplit() {
+    return (hasWaitedAtSplit || copy.obstacle().isPresent()) && !isAtItsEnd();
+  }
+
+  /** Returns when it was complete before any split that waits in its log. */
+  OptionalLong completeBeforeSplitMillis() {
+    return hasEntriesBehindASplit() ? completeWhenAppliedMillis : copy.completeAtMillis();
   }
 
   /**
@@ -173,6 +178,10 @@ public final class HostedCopy implements KeptCopy {
    */
   void tick(Optional<String> obstacle) {
     nodeObstacle = obstacle;
+    hasWaitedAtSplit = hasEntriesBehindASplit();
+    if (copy.hasAppliedAll()) {
+      completeWhenAppliedMillis = copy.completeAtMillis();
+    }
     copy.tick();
     if (!isTickDue.getAndSet(true)) {
       execute(
@@ -259,13 +268,7 @@ public final class HostedCopy implements KeptCopy {
         cause.position(),
         cause.thrown());
     failure = cause;
-    node.threads()
-        .ordering()
-        .execute(
-            () -> {
-              copy.close();
-              node.log().noteStopped(group);
-            });
+    node.threads().ordering().execute(copy::close);
   }
 
   /** Gives the dispatcher an event, later. For any thread. */

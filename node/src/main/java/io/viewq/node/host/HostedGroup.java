@@ -112,7 +112,7 @@ public final class HostedGroup {
     this.toDispatcher = new ToDispatcher(dispatcher, strand, thread, views, flushes, standing);
     this.replica = new ReplicaHost(group, replicaConfig, node, thread, toDispatcher);
     this.forkGate = zones.newForkGate();
-    replica.peek().setDeliveryGate(forkGate);
+    replica.peek().setDeliveryGate(node.tap().before(forkGate));
     dispatcher.onFailure(cause -> stop(node, cause));
   }
 
@@ -127,15 +127,13 @@ public final class HostedGroup {
         cause.thrown());
     failure = cause;
     replica.execute(
-        it -> {
+        it ->
           it.stop(
               "a restart or a mended program, since it stopped at position "
                   + cause.position()
                   + " ("
                   + cause.cause()
-                  + ")");
-          node.log().noteStopped(number());
-        });
+                  + ")"));
   }
 
   /** Returns what has stopped the replica until the node's next start, if anything has. */

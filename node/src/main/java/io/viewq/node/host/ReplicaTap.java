@@ -1,5 +1,6 @@
 package io.viewq.node.host;
 
+import io.viewq.group.DeliveryGate;
 import io.viewq.group.Application;
 import io.viewq.group.Checkpoint;
 import io.viewq.group.Group;
@@ -34,6 +35,11 @@ public interface ReplicaTap {
   /** Returns what takes the calls of a standby's copy, which starts from that checkpoint. */
   default Application applicationOfCopy(int group, Application application, Checkpoint saved) {
     return application;
+  }
+
+  /** Returns what takes the questions of a replica or a copy to that gate. */
+  default DeliveryGate before(DeliveryGate gate) {
+    return gate;
   }
 
   /** Says that the host has stopped its copy of the group. */

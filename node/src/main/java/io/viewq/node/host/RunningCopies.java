@@ -1,5 +1,7 @@
 package io.viewq.node.host;
 
+import io.viewq.node.host.ForkGate.Until;
+import io.viewq.node.host.ForkGate.Due;
 import io.viewq.cluster.topology.Custody;
 import io.viewq.cluster.topology.Fences;
 import io.viewq.cluster.topology.GroupSplit;
@@ -18,7 +20,6 @@ import io.viewq.state.DispatchConfig;
 import io.viewq.state.zones.ZoneSplit;
 import io.viewq.storage.disk.CopyRoom.Purpose;
 import io.viewq.storage.store.Forks;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -228,7 +229,7 @@ public final class RunningCopies {
         new HostedCopy(
             config,
             new CopyZones(group, map, this::fork),
-            this::dueFork,
+            new ForkPlan(),
             completeAtMillis,
             fromReplica,
             node,
@@ -265,7 +266,7 @@ public final class RunningCopies {
       }
     } else if (!isFed || hosted.asSource().isEmpty()) {
       deleteIfSafe(hosted);
-    } else if (mayHandOver.getAsBoolean()) {
+    } else if (mayHandOver.getAsBoolean() && !hosted.hasEntriesBehindASplit()) {
       stop(hosted, Dispatcher::writeBack, () -> handOver(group));
     }
   }
@@ -333,30 +334,21 @@ public final class RunningCopies {
   /**
    * Keeps a copy of the rows for each fork that is still to come here. A fork without one would
    * hold up the store's writes for the node's own groups too.
-   *
-   * <p>A parent without one takes no entries once a replica has its own. The split may then be in
-   * the log before the map that decides it is here, and the child's zones would have no copy.
    */
   private void prepareForks() {
-    Set<Integer> held = new HashSet<>();
     Forks forks = node.storage().forks();
     for (GroupSplit split : map.splits()) {
       HostedCopy parent = copies.get(split.parent());
       if (forking.containsKey(split.child())) {
         forks.waive(split.parent(), split.child()); // The site has the child in any case.
       } else if (parent != null && isToFork(parent, split)) {
-        forkable.computeIfAbsent(split.child(), _ -> parent.copy().completeAtMillis());
-        if (!forks.prepare(split.parent(), split.child(), purposeOfFork(split.child()))
-            && (split.isDecided() || !split.copied().isEmpty())
-            && forks.failedCopies(split.parent(), split.child()) == 0) {
-          held.add(split.parent());
-        }
+        forkable.computeIfAbsent(split.child(), _ -> parent.completeBeforeSplitMillis());
+        var _ = forks.prepare(split.parent(), split.child(), purposeOfFork(split.child()));
       } else if ((forkable.remove(split.child()) != null || parent != null)
           && (parent == null || !parent.forkGate().needs(split.child()))) {
         forks.discard(split.parent(), split.child());
       }
     }
-    copies.values().forEach(copy -> copy.hold(held.contains(copy.group())));
   }
 
   private boolean isToFork(HostedCopy parent, GroupSplit split) {
@@ -385,13 +377,24 @@ public final class RunningCopies {
     return Fences.needsFork(map, node.self(), child) ? Purpose.SPLIT : Purpose.STANDBY;
   }
 
-  /** Says where {@link #fork} would have to make that split's child now. */
-  private Optional<ForkGate.Due> dueFork(ZoneSplit split) {
-    int child = split.forkInto();
-    return Optional.of(child)
-        .filter(_ -> split.asksForFork() && Fences.needsFork(map, node.self(), child))
-        .flatMap(running.splitter()::storeOrSpareFor)
-        .map(it -> new ForkGate.Due(it, purposeOfFork(child), /* mayCopyLate= */ false));
+  /** What {@link #fork} would do. A parent that went on without it would purge the child's rows. */
+  private final class ForkPlan implements ForkGate.Plan {
+    @Override
+    public boolean lacksMapOf(ZoneSplit split) {
+      return split.asksForFork() && map.version() < split.version();
+    }
+
+    @Override
+    public Optional<Due> dueFor(ZoneSplit split) {
+      int child = split.forkInto();
+      if (!split.asksForFork()) {
+        return Optional.empty();
+      } else if (Fences.needsFork(map, node.self(), child)) {
+        return running.splitter().storeOrSpareFor(child).map(it -> new Due(it, Purpose.SPLIT, Until.LEVEL));
+      }
+      return Optional.of(new Due(child, Purpose.STANDBY, Until.LEVEL_OR_REFUSED))
+          .filter(_ -> forkable.containsKey(child));
+    }
   }
 
   /** For the parent's dispatcher. */

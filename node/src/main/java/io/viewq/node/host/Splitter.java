@@ -246,12 +246,12 @@ final class Splitter {
     if (split.hasChildServed()) {
       // The parent does not serve yet, and its purge would fill the store's queue of writes.
       return storeOrSpareFor(child)
-          .map(it -> new ForkGate.Due(it, Purpose.SPLIT, /* mayCopyLate= */ false));
+          .map(it -> new ForkGate.Due(it, Purpose.SPLIT, ForkGate.Until.LEVEL));
     }
     boolean isAnothers = isAnothersNumber(map, parent, child);
     return Optional.of(isAnothers ? ForgottenForks.spareNumberFor(child) : child)
         .filter(it -> (isAnothers || !hasServed(map, child)) && isVacant(it))
-        .map(it -> new ForkGate.Due(it, Purpose.SPLIT, /* mayCopyLate= */ true));
+        .map(it -> new ForkGate.Due(it, Purpose.SPLIT, ForkGate.Until.BEGUN));
   }
 
   /** Returns where a fork goes that only the child's own rows can excuse. */

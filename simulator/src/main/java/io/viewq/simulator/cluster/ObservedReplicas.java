@@ -1,5 +1,6 @@
 package io.viewq.simulator.cluster;
 
+import io.viewq.group.DeliveryGate;
 import static java.util.Objects.requireNonNull;
 
 import io.viewq.group.Application;
@@ -74,6 +75,11 @@ final class ObservedReplicas implements ReplicaTap {
       process.ordering.every(SAMPLE_MILLIS, this::sampleCopies);
     }
     return new ObservedCopy(process, group, application, saved);
+  }
+
+  @Override
+  public DeliveryGate before(DeliveryGate gate) {
+    return labelled -> gate.obstacleTo(labelled.stream().map(Labels::strip).toList());
   }
 
   /** What a copy starts with has come by a wall clock, which may have jumped, and is not judged. */

@@ -110,6 +110,24 @@ final class UnluckyPromotionScenariosTest {
     assertThat(ask(sequencer, Request.newBuilder().setGetTask(lookUp)).hasTask()).isTrue();
   }
 
+  @Test
+  void keepersThatMissAllMapsOfASplitStillHaveItsZoneWhenTheSiteIsLost() {
+    var copied = story.awaitCopied();
+    List<Node> keepers = story.machinesAt(HOST);
+    keepers.forEach(it -> it.setCutFromRegistry(true));
+    assertThat(operator.move(ZONE, "")).isTrue();
+    int child = operator.map().splits().getLast().child();
+    machines.await("the child serves", 60_000, () -> operator.map().showsFounded(child));
+    machines.runFor(2_000);
+    assertThat(keepers).noneMatch(it -> it.running().orElseThrow().map().hasGroup(child));
+    machines.cutOff(old);
+    keepers.forEach(it -> it.setCutFromRegistry(false));
+
+    story.recover(story.promote(HOST).orElseThrow());
+
+    story.requireKept(copied);
+  }
+
   private String waitingFor(Node node) {
     HostedGroup replica = node.running().orElseThrow().host().group(group);
     return replica == null ? "" : replica.status().waitingFor();
