@@ -3,7 +3,6 @@ package io.viewq.simulator.disk;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.viewq.group.Journal;
-import io.viewq.protocol.testing.KnownIssue;
 import io.viewq.storage.identity.DiskCondition;
 import io.viewq.storage.log.LogLimits;
 import java.io.IOException;
@@ -237,15 +236,61 @@ class SharedLogTest {
   }
 
   @Test
-  @KnownIssue("only a stopped group's entries are carried forward in parts")
-  void aWaitingGroupWithMoreThanItsShareOfEntriesPinsTheLog() {
+  void aWaitingGroupWithMoreThanItsShareOfEntriesDoesNotPinTheLog() {
     for (int i = 0; i < 30; i++) {
       machine.append(QUIET, 3_000);
     }
     churn(Long.MAX_VALUE);
     churn(Long.MAX_VALUE);
 
-    assertThat(machine.log().sizeBytes()).isGreaterThan(2 * LIMITS.hardBytes());
+    assertThat(machine.log().sizeBytes()).isLessThan(2 * LIMITS.hardBytes());
+  }
+
+  @Test
+  void aGroupThatSavesOrWritesWhileItIsCarriedKeepsItsEntries() throws IOException {
+    List<byte[]> entries = new ArrayList<>(appendUnsaved(30));
+    int saved = 0;
+    for (int steps = 0; steps < 120; steps++) {
+      growUnsaved();
+      machine.checkpoint(BUSY, Long.MAX_VALUE);
+      machine.steps(steps);
+      if (steps % 2 == 0) {
+        entries.add(Arrays.copyOf(new byte[] {(byte) steps}, 3_000));
+        journal(QUIET).append(entries.size(), entries.getLast());
+      } else {
+        journal(QUIET).release(++saved, Long.MAX_VALUE);
+      }
+      machine.settle();
+      machine.steps(1_000);
+
+      assertThat(journal(QUIET).replay(saved + 1))
+          .toIterable()
+          .containsExactlyElementsOf(entries.subList(saved, entries.size()));
+    }
+    assertThat(journal(BUSY).firstIndex()).as("the log was trimmed").isGreaterThan(1_000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {4, 14})
+  void manyWaitingGroupsAreCarriedByTurnsAndTheLogThenRests(int waiting) throws IOException {
+    for (int group = 1; group <= waiting; group++) {
+      machine.append(group, 30_000);
+    }
+    for (int i = 0; i < 6; i++) {
+      churn(Long.MAX_VALUE);
+    }
+    machine.steps(5_000);
+
+    assertThat(machine.log().sizeBytes())
+        .isLessThan(Math.max(2 * LIMITS.hardBytes(), 3 * waiting * journal(QUIET).sizeBytes()));
+    long syncs = machine.log().syncs();
+    machine.steps(5_000);
+    assertThat(machine.log().syncs()).as("an idle log rests").isEqualTo(syncs);
+    machine.losePower();
+    machine.start();
+    for (int group = 1; group <= waiting; group++) {
+      assertThat(journal(group).replay(1).next()).hasSize(30_000);
+    }
   }
 
   @Test
@@ -254,7 +299,6 @@ class SharedLogTest {
       journal(group).saveState(new byte[1]);
     }
     machine.append(QUIET, 30_000);
-    machine.log().noteStopped(QUIET);
     churn(Long.MAX_VALUE);
     churn(Long.MAX_VALUE);
     machine.start();
@@ -266,7 +310,7 @@ class SharedLogTest {
   @ParameterizedTest
   @ValueSource(ints = {30, 200})
   void aStoppedGroupWithVeryManyUnsavedEntriesDoesNotPinTheLog(int count) throws IOException {
-    List<byte[]> entries = appendAndStop(count);
+    List<byte[]> entries = appendUnsaved(count);
     for (int i = 0; i < 6; i++) {
       churn(Long.MAX_VALUE);
     }
@@ -284,16 +328,15 @@ class SharedLogTest {
 
   @Test
   void entriesThatAreCarriedInPartsOutlastAPowerCutAtAnyStep() throws IOException {
-    List<byte[]> entries = new ArrayList<>(appendAndStop(30));
+    List<byte[]> entries = new ArrayList<>(appendUnsaved(30));
     machine.start();
     int carried = 0;
     for (int steps = 0; steps < 150; steps++) {
       if (machine.log().sizeBytes() < 2 * LIMITS.hardBytes()) {
         carried++;
-        churn(Long.MAX_VALUE);
+        growUnsaved();
       }
       machine.checkpoint(BUSY, Long.MAX_VALUE);
-      stopQuietGroup();
       machine.steps(steps);
       if (steps % 5 == 0) {
         entries.set(entries.size() - 1, new byte[] {(byte) steps});
@@ -308,19 +351,21 @@ class SharedLogTest {
     assertThat(carried).isBetween(3, 140);
   }
 
-  private List<byte[]> appendAndStop(int count) {
+  /** The busy group's next checkpoint then leaves the quiet one's entries to be carried. */
+  private void growUnsaved() {
+    while (machine.log().sizeBytes() < 2 * LIMITS.hardBytes()) {
+      machine.append(BUSY, 10_000);
+    }
+  }
+
+  private List<byte[]> appendUnsaved(int count) {
     List<byte[]> entries = new ArrayList<>();
     for (int index = 1; index <= count; index++) {
       entries.add(Arrays.copyOf(new byte[] {(byte) index}, 3_000));
       journal(QUIET).append(index, entries.getLast());
       machine.settle();
     }
-    stopQuietGroup();
     return entries;
-  }
-
-  private void stopQuietGroup() {
-    machine.log().noteStopped(QUIET);
   }
 
   @Test

@@ -123,6 +123,13 @@ final class GroupIndex {
         && spans.get(find(fromIndex)).segment().number() <= segment.number();
   }
 
+  /** Returns no less than what the entries from that index on take in the log. */
+  long sizeBytesFrom(long index) {
+    return index > lastIndex
+        ? 0
+        : spans.stream().skip(find(index)).mapToLong(Span::sizeBytes).sum();
+  }
+
   /** Forgets the entries in the log's oldest segment. */
   void trim(Segment oldest) {
     spans.removeIf(span -> span.segment().equals(oldest));

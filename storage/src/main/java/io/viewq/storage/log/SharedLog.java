@@ -329,17 +329,6 @@ public final class SharedLog {
     trimmer.setAllPresent(allPresent);
   }
 
-  /**
-   * Says that a group will save none of its entries, so that they are carried forward and do not
-   * pin the other groups'.
-   */
-  public void noteStopped(int group) {
-    GroupJournal journal = journals.get(group);
-    if (journal != null) {
-      trimmer.noteStopped(journal);
-    }
-  }
-
   /** Returns whether writes are waiting for disk space. For any thread. */
   public boolean isOutOfSpace() {
     return outOfSpace;

@@ -1,7 +1,6 @@
 package io.viewq.storage.log;
 
 import java.util.Collection;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 
@@ -19,7 +18,6 @@ final class Trimmer {
   private final SegmentChain chain;
   private final Collection<GroupJournal> journals;
   private final LogLimits limits;
-  private final Set<GroupJournal> stopped = new HashSet<>();
   private Set<Integer> withoutReprieve = Set.of();
   private boolean areAllPresent;
 
@@ -55,11 +53,6 @@ final class Trimmer {
 
   void setAllPresent(boolean allPresent) {
     areAllPresent = allPresent;
-  }
-
-  void noteStopped(GroupJournal journal) {
-    stopped.retainAll(journals); // Some may have been dropped.
-    stopped.add(journal);
   }
 
   void forgoReprieveIn(Set<Integer> groups) {
@@ -108,17 +101,19 @@ final class Trimmer {
           .limit(MAX_CARRIED_BYTES / Math.max(1, maxBytes))
           .forEach(journal -> journal.carryForward(journal.keptIndex(sparingWanted)));
     } else if (!sparingWanted) {
-      carryStoppedForward(pinning);
+      carryOneInParts(pinning);
     }
   }
 
-  private void carryStoppedForward(List<GroupJournal> pinning) {
-    long stoppedBytes =
-        journals.stream().filter(stopped::contains).mapToLong(GroupJournal::sizeBytes).sum();
+  /** It succeeds only for a group that stands still, since its next entry ends the carrying. */
+  private void carryOneInParts(List<GroupJournal> pinning) {
+    long unsavedBytes =
+        journals.stream()
+            .mapToLong(it -> it.synced().sizeBytesFrom(it.keptIndex(/* sparingWanted= */ false)))
+            .sum();
     // Or the copies would fill the log again by themselves, and be carried without end.
-    if (2 * (stoppedBytes + limits.segmentBytes()) < chain.sizeBytes()) {
+    if (2 * (unsavedBytes + limits.segmentBytes()) < chain.sizeBytes()) {
       pinning.stream()
-          .filter(stopped::contains)
           .limit(1)
           .forEach(
               journal ->
