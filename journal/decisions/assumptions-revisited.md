@@ -63,6 +63,7 @@ Three first nodes were drained, and came back empty while their successors were 
 ## First nodes on the first day
 
 After a reinstall and a reboot behind a cut, the machines have the files, the empty disks and the network of their first start. Only the date differs, and by no more than a slow first start.
+A node's choice depends only on those, so a rule that founds in the one history founds in the other. Something must differ that a person or an outside store supplies.
 
 | option | verdict |
 |---|---|
@@ -70,6 +71,8 @@ After a reinstall and a reboot behind a cut, the machines have the files, the em
 | Mark `init`'s files as used | The commands that move a cluster off its first nodes already write `cluster.map` into them, and such files found nothing. A copy from before that cannot be reached |
 | A shorter permit | It trades this case against first starts that wait for a person, and closes nothing |
 | Refuse to drain the founders for a day | It would close the case while the clocks are right, and block the replacement of a machine that fails on the first day |
+| Found only when a client or operator first asks | The devices that still list those nodes ask too, with good tokens |
+| Have each founding draw a number, and stop the younger cluster when the two meet | It ends the second cluster sooner, but only once they are in reach, and its confirmed work is then as lost as now |
 | Ask the witness | Built. It costs nothing, and covers a container that is made anew |
 
 ## Damaged locks in an upgrade from 0.3.0

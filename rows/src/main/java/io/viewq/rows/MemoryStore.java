@@ -196,7 +196,8 @@ public final class MemoryStore implements Store {
   }
 
   /** A chunk is a run of keys and values, each after its four-byte length. */
-  private record Frozen(Checkpoint checkpoint, Store store, Iterator<Map.Entry<byte[], byte[]>> rest)
+  private record Frozen(
+      Checkpoint checkpoint, Store store, Iterator<Map.Entry<byte[], byte[]>> rest)
       implements ReadableSnapshot {
     @Override
     public byte @Nullable [] get(Table table, byte[] key) {

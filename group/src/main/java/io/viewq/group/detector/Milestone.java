@@ -41,13 +41,16 @@ public record Milestone(long process, long incarnation, long syncs) {
   Milestone following(Milestone note) {
     return isOfSameDisk(note) && !note.equals(NONE)
         ? new Milestone(
-            (note.process << Integer.SIZE) | Integer.toUnsignedLong((int) process), incarnation, syncs)
+            (note.process << Integer.SIZE) | Integer.toUnsignedLong((int) process),
+            incarnation,
+            syncs)
         : this;
   }
 
   /** Whether it is of the note's process, or of one that is {@link #following} that. */
   boolean isSince(Milestone note) {
-    return process == note.process || process >>> Integer.SIZE == Integer.toUnsignedLong((int) note.process);
+    return process == note.process
+        || process >>> Integer.SIZE == Integer.toUnsignedLong((int) note.process);
   }
 
   /** Whether the other is of the same incarnation, and has come further. */

@@ -9,8 +9,8 @@ import java.util.concurrent.ConcurrentHashMap;
 /**
  * How far a node has seen each of its peers come. Its host keeps this through restarts, since a
  * machine is most often put back to an image while the others are down too. An entry may be of any
- * age, or missing, but is never ahead of an honest disk. Its own entry has the furthest count by which
- * it has been exposed as an image, and the process that last was. Any thread may use it.
+ * age, or missing, but is never ahead of an honest disk. Its own entry has the furthest count by
+ * which it has been exposed as an image, and the process that last was. Any thread may use it.
  */
 public final class PeerMilestones {
   /** Far more than a node has neighbours. Only peers that left while it was down pile up. */

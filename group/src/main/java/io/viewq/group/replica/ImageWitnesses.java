@@ -16,7 +16,9 @@ import java.util.Set;
 final class ImageWitnesses {
   private final Local local;
 
-  /** Those that the recovered group has not seated, as far as this disk knows. All are neighbours. */
+  /**
+   * Those that the recovered group has not seated, as far as this disk knows. All are neighbours.
+   */
   private final Set<NodeId> undecided = new HashSet<>();
 
   ImageWitnesses(Local local) {

@@ -58,8 +58,7 @@ final class ForkGate implements DeliveryGate {
 
   private boolean hasWarned;
 
-  ForkGate(
-      int parent, Forks forks, Supplier<ZoneSet> owned, Plan plan) {
+  ForkGate(int parent, Forks forks, Supplier<ZoneSet> owned, Plan plan) {
     this.parent = parent;
     this.forks = forks;
     this.owned = owned;

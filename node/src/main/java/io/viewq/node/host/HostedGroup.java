@@ -128,12 +128,12 @@ public final class HostedGroup {
     failure = cause;
     replica.execute(
         it ->
-          it.stop(
-              "a restart or a mended program, since it stopped at position "
-                  + cause.position()
-                  + " ("
-                  + cause.cause()
-                  + ")"));
+            it.stop(
+                "a restart or a mended program, since it stopped at position "
+                    + cause.position()
+                    + " ("
+                    + cause.cause()
+                    + ")"));
   }
 
   /** Returns what has stopped the replica until the node's next start, if anything has. */

@@ -1,9 +1,5 @@
 package io.viewq.node.host;
 
-import io.viewq.storage.disk.DiskFullException;
-import io.viewq.rows.DraftStore;
-import io.viewq.rows.ReadableSnapshot;
-import io.viewq.storage.disk.CopyRoom;
 import io.viewq.cluster.topology.EraGrant;
 import io.viewq.group.Era;
 import io.viewq.group.NodeId;
@@ -11,10 +7,13 @@ import io.viewq.group.Snapshot;
 import io.viewq.group.Split;
 import io.viewq.group.local.HostRecords;
 import io.viewq.node.directory.Register;
+import io.viewq.rows.DraftStore;
+import io.viewq.rows.ReadableSnapshot;
 import io.viewq.rows.Store;
 import io.viewq.state.tasks.WallClock;
 import io.viewq.storage.OutrankedCopies.Filler;
 import io.viewq.storage.disk.CopyRoom;
+import io.viewq.storage.disk.DiskFullException;
 import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
@@ -97,7 +96,9 @@ record NodeRecords(HostContext node, int group) implements HostRecords {
    */
   private CompletableFuture<Void> listWithoutCopy(
       Snapshot state, List<byte[]> entries, Throwable failure) {
-    if (!DiskFullException.isCauseOf(failure) || !(state instanceof ReadableSnapshot rows) || group == node.cluster().directory()) {
+    if (!DiskFullException.isCauseOf(failure)
+        || !(state instanceof ReadableSnapshot rows)
+        || group == node.cluster().directory()) {
       return CompletableFuture.failedFuture(failure);
     }
     return node.storage()

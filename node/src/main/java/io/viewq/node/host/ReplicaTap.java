@@ -1,8 +1,8 @@
 package io.viewq.node.host;
 
-import io.viewq.group.DeliveryGate;
 import io.viewq.group.Application;
 import io.viewq.group.Checkpoint;
+import io.viewq.group.DeliveryGate;
 import io.viewq.group.Group;
 import io.viewq.group.GroupConfig;
 import io.viewq.group.local.Environment;

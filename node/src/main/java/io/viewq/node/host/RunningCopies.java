@@ -1,7 +1,5 @@
 package io.viewq.node.host;
 
-import io.viewq.node.host.ForkGate.Until;
-import io.viewq.node.host.ForkGate.Due;
 import io.viewq.cluster.topology.Custody;
 import io.viewq.cluster.topology.Fences;
 import io.viewq.cluster.topology.GroupSplit;
@@ -12,6 +10,8 @@ import io.viewq.group.Status;
 import io.viewq.group.copy.Copy;
 import io.viewq.group.replica.Replica;
 import io.viewq.loop.Workers;
+import io.viewq.node.host.ForkGate.Due;
+import io.viewq.node.host.ForkGate.Until;
 import io.viewq.node.standby.StandbyContext;
 import io.viewq.node.standby.StandbyWork;
 import io.viewq.rows.Changes;
@@ -390,7 +390,10 @@ public final class RunningCopies {
       if (!split.asksForFork()) {
         return Optional.empty();
       } else if (Fences.needsFork(map, node.self(), child)) {
-        return running.splitter().storeOrSpareFor(child).map(it -> new Due(it, Purpose.SPLIT, Until.LEVEL));
+        return running
+            .splitter()
+            .storeOrSpareFor(child)
+            .map(it -> new Due(it, Purpose.SPLIT, Until.LEVEL));
       }
       return Optional.of(new Due(child, Purpose.STANDBY, Until.LEVEL_OR_REFUSED))
           .filter(_ -> forkable.containsKey(child));

@@ -1,8 +1,5 @@
 package io.viewq.simulator.cluster;
 
-import io.viewq.rows.Table;
-import io.viewq.rows.Cursor;
-import io.viewq.rows.ReadableSnapshot;
 import io.viewq.group.Application;
 import io.viewq.group.Checkpoint;
 import io.viewq.group.Delivery;
@@ -10,6 +7,9 @@ import io.viewq.group.Restore;
 import io.viewq.group.Snapshot;
 import io.viewq.group.Status;
 import io.viewq.group.View;
+import io.viewq.rows.Cursor;
+import io.viewq.rows.ReadableSnapshot;
+import io.viewq.rows.Table;
 import io.viewq.simulator.core.World;
 import io.viewq.simulator.observe.MessageId;
 import io.viewq.simulator.observe.Observation.BarrierPassed;

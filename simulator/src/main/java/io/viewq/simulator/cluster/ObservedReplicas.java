@@ -1,10 +1,10 @@
 package io.viewq.simulator.cluster;
 
-import io.viewq.group.DeliveryGate;
 import static java.util.Objects.requireNonNull;
 
 import io.viewq.group.Application;
 import io.viewq.group.Checkpoint;
+import io.viewq.group.DeliveryGate;
 import io.viewq.group.Group;
 import io.viewq.group.GroupConfig;
 import io.viewq.group.copy.Copy;

@@ -33,7 +33,10 @@ final class RecoveryWithoutRoomScenariosTest {
     world.watch(seen::add);
     machines.await("the group serves", 60_000, () -> nodes.stream().allMatch(this::isReady));
     Node survivor =
-        nodes.stream().filter(it -> statusAt(it).role() == Status.Role.SEQUENCER).findAny().orElseThrow();
+        nodes.stream()
+            .filter(it -> statusAt(it).role() == Status.Role.SEQUENCER)
+            .findAny()
+            .orElseThrow();
     var _ = story.story.owners.suspend();
     nodes.stream().filter(it -> !it.equals(survivor)).forEach(Node::wipe);
     enqueueAt(survivor, "in-doubt");
@@ -47,7 +50,8 @@ final class RecoveryWithoutRoomScenariosTest {
     machines.await("the group serves again", 60_000, () -> isReady(survivor));
     assertThat(seen)
         .noneMatch(Observation.StateSetAside.class::isInstance)
-        .anyMatch(it -> it instanceof Observation.TaskSetAside task && task.line().contains("in-doubt"));
+        .anyMatch(
+            it -> it instanceof Observation.TaskSetAside task && task.line().contains("in-doubt"));
   }
 
   private void enqueueAt(Node node, String id) {
@@ -55,7 +59,10 @@ final class RecoveryWithoutRoomScenariosTest {
     Write.Builder write =
         Write.newBuilder().setEnqueue(Enqueue.newBuilder().setQueue("orders").addTasks(task));
     ZoneProbes.send(
-        node.running().orElseThrow(), group, Request.newBuilder().setZone(ZONE).setWrite(write), _ -> {});
+        node.running().orElseThrow(),
+        group,
+        Request.newBuilder().setZone(ZONE).setWrite(write),
+        _ -> {});
   }
 
   private boolean isReady(Node node) {

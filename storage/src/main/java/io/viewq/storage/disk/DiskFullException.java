@@ -1,8 +1,8 @@
 package io.viewq.storage.disk;
 
-import java.util.stream.Stream;
-import java.util.Objects;
 import java.io.IOException;
+import java.util.Objects;
+import java.util.stream.Stream;
 
 /** The disk has no room. The same call may succeed once space has been freed. */
 public final class DiskFullException extends IOException {

@@ -1,16 +1,16 @@
 package io.viewq.storage.store;
 
-import org.jspecify.annotations.Nullable;
-import org.rocksdb.RocksDBException;
+import io.viewq.group.Checkpoint;
 import io.viewq.rows.Cursor;
 import io.viewq.rows.ReadableSnapshot;
-import io.viewq.group.Checkpoint;
 import io.viewq.rows.Table;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
 import org.rocksdb.ReadOptions;
+import org.rocksdb.RocksDBException;
 
 /** Streams one group's rows. */
 final class RocksSnapshot implements ReadableSnapshot {
@@ -31,9 +31,7 @@ final class RocksSnapshot implements ReadableSnapshot {
       StoreThreads threads) {
     this.database = database;
     this.head = head;
-    this.walk =
-        new RowWalk(
-            database, head.space(), tables, this::readOptions);
+    this.walk = new RowWalk(database, head.space(), tables, this::readOptions);
     this.sender = threads.sender();
     this.throttle = threads.throttle();
     this.frozen = frozen;

@@ -1,9 +1,5 @@
 package io.viewq.storage.store;
 
-import io.viewq.rows.DraftStore;
-import io.viewq.rows.ReadableSnapshot;
-import java.util.concurrent.atomic.AtomicLong;
-import io.viewq.storage.disk.CopyRoom;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -14,8 +10,10 @@ import io.viewq.group.Snapshot;
 import io.viewq.protocol.testing.KnownIssue;
 import io.viewq.rows.Changes;
 import io.viewq.rows.Cursor;
+import io.viewq.rows.DraftStore;
 import io.viewq.rows.Key;
 import io.viewq.rows.MemoryStore;
+import io.viewq.rows.ReadableSnapshot;
 import io.viewq.rows.Store;
 import io.viewq.rows.Table;
 import io.viewq.storage.disk.CopyRoom;
