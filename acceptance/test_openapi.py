@@ -377,6 +377,7 @@ class OpenApiTest(unittest.TestCase):
             there = "--cluster", cluster.directory
             viewq("enqueue", "w", "q", "0", *there)
             viewq("claim", "w", "q", *there)
+            viewq("configure", "w", "--lock", "aisle", "--capacity", "2", *there)
             viewq("standby", "add", "w", "--at", "e", "--mbit", "1", *there)
             eventually(lambda: "'current'" in str(self.call("getStandbys")))
             viewq("standby", "switch", "w", "--to", "e", *there)
@@ -385,8 +386,10 @@ class OpenApiTest(unittest.TestCase):
             eventually(lambda: self.call("readGap", question).get("changes"))
             self.assertTrue(self.call("readGap", {**question, "unfinished_from": ""})["unfinished"])
             self.assertTrue(self.call("readGap", {**question, "queues_from": ""})["queues"])
-            self.assertEqual(self.call("readGap", {**question, "capacities": True})["capacities"], [])
+            self.assertTrue(self.call("readGap", {**question, "capacities": True})["capacities"])
             self.assertEqual(self.call("readGap", {**question, "serving": True}), {})
+            split = {"change": {"action": "split", "group": 6}, "dry_run": True}
+            eventually(lambda: "parent_era" in str(self.call("changeCluster", split)))
             self.tour_what_was_left_out()
 
     def tour_what_was_left_out(self) -> None:

@@ -12,5 +12,6 @@ Versions of the map leap at each such recovery, so the split's version tells. Th
 
 That still wrote the files if the directory too was recovered after the move, and the group at some time before. So from level 4, a split records its parent's era, and a state that has served in no later one saves nothing.
 The child's least era, which an adoption raises, would have needed no new field. But an adoption overlooks a parent whose era the old directory had granted just before its loss, and the only copy of that parent's tasks would then not be saved.
+For the same reason the split takes only an era that the parent has reported. A restore into a new cluster reports none, so its groups still err on the side of saving until their first recovery.
 
 **Tests.** `SiteRestoreTest.aMoveIsNeitherMadeAgainNorTakenForASecondOwner`. `FencedNodesTest` shows that a real second owner's files are still written, and `ForgottenSplitsTest.aParentIsASecondOwnerOnlyIfItHasServedInAnEraAfterTheSplit` has the rule of level 4.

@@ -2270,6 +2270,7 @@ components:
                   stage: { enum: [copying, decided, called_off] }
                   copied: { $ref: "#/components/schemas/Nodes" }
                   unacknowledged: { type: boolean, description: Its proposer has yet to say that it knows the outcome. }
+                  parent_era: { type: integer, format: int64, description: "The era that the parent had reached by then, unless that is 0." }
             groups:
               description: "By number: the shared groups, the directory, and those of sites and splits. A number that was skipped names only n999999999, which is no node. An adopted group lists the `second_owners` that have yet to give up its zones, and the `least_era` that it must have begun to serve them."
               type: array
