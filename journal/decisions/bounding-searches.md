@@ -37,10 +37,10 @@ An enqueue is applied whole or refused whole, and may name 100,000 ids.
 | Create the tasks unchecked, and let a job judge and link them | A task whose steps are long done would read as blocked after the answer. Reopening, forgetting and the search for cycles would all have to wait for the job |
 | Link ahead of time to tasks that do not exist yet | It bounds the last entry too, but every walk over links must know of them, and they need a ticket apart from the task's |
 | Timers take the picks out of their runs, and the last entry makes all links | Built first. On a machine with five times as many busy threads as cores, another zone's claim still waited 5.2 s, and two nodes took themselves for stuck |
-| Timers note what each id stands for, the enqueue goes by those notes, and timers link afterwards | Chosen. On that machine the claim waited 2.2 s, while one in another group waited 1.2 s |
+| Timers note what each id stands for, the enqueue goes by those notes, and timers link afterwards | Chosen. On that machine the claim waited up to 2.2 s in one run and 1.0 s in another, while one in another group waited 1.2 and 0.4 s. No quiet machine was measured |
 
 The survey hears of each task that finishes after its look-up, so the enqueue's answer, states and `waiting_for` are exact. Only an outcome that comes while the links are pending reaches its dependants later, as it does for a task with many.
-Its first pass only reads, and stops at an unknown id. With one pass that also took the picks out of their runs, a 404 cost each replica 35 s of CPU, and came after 71 s on two shared cores.
+Its first pass only reads, and stops at an unknown id. With one pass that also took the picks out of their runs, a 404 cost each replica 35 s of CPU, and came after 71 s on two shared cores. With two passes it took 26 s of CPU and 85 s in one run, and 36 s in another, so the machine's load decided more than the change did. A profile of a third run had 8 s in the apply threads.
 A survey that has led to a refusal stays, since an enqueue without a session may have missed that answer.
 
 The cost is time: those packs took 102 s there, where the one entry had taken 23 s with its survey. Timers get half of a replica's time, and each retry goes through the log whole. A deferred call now pauses for a millisecond for each KiB, and goes at once when the survey ends.
