@@ -13,6 +13,6 @@ A copy that has waited becomes a replica only once it has applied the entries be
 
 **Cost.** While the map is missing, the whole parent's copy is `stopped`, and says why.
 
-**Still open.** A keeper without room for the fork drops the child's rows, and has none until it has room to copy the child. Waiting would stop the parent's other zones too, for as long as the room lacks.
+**Still open.** A keeper without room for the fork drops the child's rows, and has none until it has room to copy the child. Waiting would stop the parent's other zones too, for as long as the room lacks. `keepersWithoutRoomForASplitLackItsZoneWhenTheSiteIsLost` is the expected failure.
 
 **Test.** `UnluckyPromotionScenariosTest.keepersThatMissAllMapsOfASplitStillHaveItsZoneWhenTheSiteIsLost`. The planted bug `keeper-takes-a-split-unprepared` now removes the gate's wait.

@@ -4,6 +4,7 @@ import static io.viewq.simulator.directory.PromotionStory.HOST;
 import static io.viewq.simulator.directory.PromotionStory.REPLICAS;
 import static io.viewq.simulator.directory.PromotionStory.SITE;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import io.viewq.cluster.topology.Fence;
@@ -126,6 +127,25 @@ final class UnluckyPromotionScenariosTest {
     story.recover(story.promote(HOST).orElseThrow());
 
     story.requireKept(copied);
+  }
+
+  @Test
+  @KnownIssue("a keeper without room for a fork goes on with the parent, which purges the zone")
+  void keepersWithoutRoomForASplitLackItsZoneWhenTheSiteIsLost() {
+    var copied = story.awaitCopied();
+    old.forEach(it -> it.setRoom(1L << 40, /* groupBytes= */ 2L << 30));
+    for (Node keeper : story.machinesAt(HOST)) {
+      keeper.allowCopies(false);
+      keeper.setRoom(1L << 30, /* groupBytes= */ 0);
+    }
+    assertThat(operator.move(ZONE, "") && operator.awaitSettled(60_000)).isTrue();
+    machines.runFor(2_000);
+    machines.cutOff(old);
+
+    story.recover(story.promote(HOST).orElseThrow());
+
+    assertThatThrownBy(() -> story.requireKept(copied))
+        .hasMessageContaining("a task that the standby had is missing");
   }
 
   private String waitingFor(Node node) {

@@ -282,7 +282,7 @@ class SharedLogTest {
     machine.steps(5_000);
 
     assertThat(machine.log().sizeBytes())
-        .isLessThan(Math.max(2 * LIMITS.hardBytes(), 3 * waiting * journal(QUIET).sizeBytes()));
+        .isLessThan(Math.max(2 * LIMITS.hardBytes(), 3L * waiting * journal(QUIET).sizeBytes()));
     long syncs = machine.log().syncs();
     machine.steps(5_000);
     assertThat(machine.log().syncs()).as("an idle log rests").isEqualTo(syncs);
