@@ -5,10 +5,12 @@ import static java.util.Comparator.comparing;
 import io.viewq.group.Clock;
 import io.viewq.group.NodeId;
 import io.viewq.group.copy.Copy;
+import io.viewq.group.log.Mark;
 import io.viewq.node.standby.StandbyMessage.Held;
 import io.viewq.node.standby.StandbyMessage.Standing;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Predicate;
@@ -36,6 +38,10 @@ final class Keepers {
 
   private static final class Other {
     @Nullable Standing standing;
+
+    /** What it has said in the last {@link #LEVEL_MILLIS}, by when it was asked. */
+    final NavigableMap<Long, Standing> lately = new TreeMap<>();
+
     long toldAtMillis;
     long answeredAtMillis = Long.MIN_VALUE;
     long askedAtMillis = Long.MIN_VALUE / 2;
@@ -117,8 +123,19 @@ final class Keepers {
     }
     return copyOf(node, other, group)
         .filter(it -> it.held().end().isAfter(own.end()))
-        .map(it -> it.held().goal().isPresent() && ownAtMillis >= completeAt(it) - LEVEL_MILLIS)
+        .map(it -> isAsRecentAs(it, ownAtMillis) && wasLatelyNoFurther(other, group, own.end()))
         .orElse(true);
+  }
+
+  private static boolean isAsRecentAs(Neighbour copy, long ownAtMillis) {
+    return copy.held().goal().isPresent() && ownAtMillis >= completeAt(copy) - LEVEL_MILLIS;
+  }
+
+  /** A keeper that has restarted gives too early a time, or none, so its entries must show it. */
+  private static boolean wasLatelyNoFurther(Other other, int group, Mark end) {
+    return other.lately.values().stream()
+        .map(standing -> standing.copies().get(group))
+        .anyMatch(held -> held != null && !held.end().isAfter(end));
   }
 
   private static long completeAt(Neighbour copy) {
@@ -184,6 +201,10 @@ final class Keepers {
           other.isAsked = false;
           other.standing = answered.answer() instanceof Standing standing ? standing : null;
           other.toldAtMillis = nowMillis;
+          other.lately.headMap(nowMillis - LEVEL_MILLIS).clear();
+          if (other.standing != null) {
+            other.lately.put(nowMillis, other.standing);
+          }
           other.answeredAtMillis = other.standing == null ? other.answeredAtMillis : nowMillis;
           onNews.run();
         });

@@ -16,6 +16,7 @@ import io.viewq.cluster.topology.Topology;
 import io.viewq.group.NodeId;
 import io.viewq.node.host.HostedCopy;
 import io.viewq.simulator.check.CheckFailure;
+import io.viewq.simulator.cluster.Crowding;
 import io.viewq.simulator.cluster.Node;
 import io.viewq.simulator.core.Trace;
 import io.viewq.simulator.core.World;
@@ -81,6 +82,31 @@ final class CustodyScenariosTest {
     others.forEach(Node::start);
     machines.await("they let go", PATIENCE_MILLIS, () -> others.stream().noneMatch(this::hasCopy));
 
+    story.recover(story.promote(HOST).orElseThrow());
+    story.require(late, /* isServed= */ true, "a task that the standby had is missing");
+  }
+
+  @Test
+  void aKeeperThatHasRebootedAndKnowsNoTimeStillWaitsForAStaleHeir() {
+    story.addStandby(2);
+    copyAll();
+    machines.runFor(15_000);
+    Node stale = machine(standby().nodes().getFirst());
+    Node good = machine(standby().nodes().getLast());
+    stale.setCrowding(Crowding.LOW);
+    machines.runFor(2_000);
+    Enqueued late = awaitEnqueue();
+    machines.runFor(15_000);
+    home.forEach(Node::wipe);
+    good.reboot();
+    good.start();
+
+    order(new MapChange.AddStandby(SITE, HOST, /* mbit= */ 10, /* replicas= */ 1));
+    machines.runFor(10_000);
+
+    assertThat(standby().former()).containsExactly(good.name());
+    stale.setCrowding(Crowding.NONE);
+    machines.await("it lets go", PATIENCE_MILLIS, () -> !hasCopy(good));
     story.recover(story.promote(HOST).orElseThrow());
     story.require(late, /* isServed= */ true, "a task that the standby had is missing");
   }
