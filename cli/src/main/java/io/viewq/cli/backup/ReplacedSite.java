@@ -3,6 +3,7 @@ package io.viewq.cli.backup;
 import static io.viewq.admin.CommandException.usage;
 
 import io.viewq.cluster.config.NodeConfig;
+import io.viewq.cluster.topology.Site;
 import io.viewq.cluster.topology.Topology;
 import io.viewq.node.backup.BackupSource;
 import io.viewq.node.backup.Restorer;
@@ -12,8 +13,8 @@ import java.util.List;
 import java.util.Optional;
 
 /**
- * A site whose nodes {@code viewq cluster replace-site} has replaced, as the map in one node's
- * directory has it.
+ * A site whose nodes {@code viewq cluster replace-site} has replaced, or that served at such a
+ * site, as the map in one node's directory has it.
  */
 record ReplacedSite(String name, NodeConfig node, Path home, Optional<Topology> seed) {
   static ReplacedSite read(String name, NodeConfig node, Path home) {
@@ -21,17 +22,30 @@ record ReplacedSite(String name, NodeConfig node, Path home, Optional<Topology> 
   }
 
   boolean hasNode() {
-    return seed.filter(map -> map.stayingAt(name).contains(node.self())).isPresent();
+    return seed.filter(map -> map.stayingAt(placeIn(map)).contains(node.self())).isPresent();
   }
 
   /** Returns the map, or says what must come first. */
   Topology requireMap() {
     Topology map = seed.filter(_ -> hasNode()).orElseThrow(() -> notReplaced(home, name));
-    if (map.stayingAt(name).stream()
-        .allMatch(it -> Restorer.groupsWithoutCopy(map, it).isEmpty())) {
+    if (!awaitsBackup(map, placeIn(map))) {
       throw notReplaced(home, name);
     }
     return map;
+  }
+
+  /** Returns the site whose nodes are to be filled. A fence is under that name too. */
+  String place() {
+    return placeIn(requireMap());
+  }
+
+  private String placeIn(Topology map) {
+    return awaitsBackup(map, name) ? name : map.site(name).map(Site::place).orElse(name);
+  }
+
+  private static boolean awaitsBackup(Topology map, String site) {
+    return map.stayingAt(site).stream()
+        .anyMatch(it -> !Restorer.groupsWithoutCopy(map, it).isEmpty());
   }
 
   /** Returns the node's groups that wait for a backup, and whose tasks are not in that one. */

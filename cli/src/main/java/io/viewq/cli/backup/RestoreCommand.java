@@ -75,6 +75,13 @@ public final class RestoreCommand implements Callable<Integer> {
           "Only that site. The rest of its cluster may be running: see 'viewq cluster replace-site'.")
   private String site = "";
 
+  @Option(
+      names = "--also",
+      paramLabel = "BACKUP",
+      description =
+          "With --site, a further backup for the groups that the first lacks, such as those of a site that served there.")
+  private List<Path> otherSources = List.of();
+
   @Mixin private WaivedSites waived;
   @Mixin private Output output;
 
@@ -140,12 +147,13 @@ public final class RestoreCommand implements Callable<Integer> {
     backup.requireWhole(site, waived.names(), ExitCode.USAGE);
     List<Target> targets = targets(backup);
     boolean isIntoOwnCluster = !site.isEmpty() && targets.getFirst().isInClusterOf(backup);
+    SeveralBackups files = withOthers(backup, isIntoOwnCluster);
     RestoreProgress progress = new RestoreProgress(directory, backup.manifest());
     Map<Target, Restorer> restorers = new HashMap<>();
     for (Target target : targets) {
       BackupSource migrated =
           new MigratedBackup(
-              backup, backup.manifest().keepFinishedMs(), Staging.scratchOf(target.data()));
+              files, backup.manifest().keepFinishedMs(), Staging.scratchOf(target.data()));
       Topology map = isIntoOwnCluster ? replacedSite(target).requireMap() : null;
       if (map == null) {
         requireFit(backup, target);
@@ -160,8 +168,10 @@ public final class RestoreCommand implements Callable<Integer> {
               ? Restorer.inNewCluster(migrated, target.node(), target.home())
               : Restorer.inOwnCluster(migrated, target.node(), target.home(), map));
     }
-    Backup checked =
-        isIntoOwnCluster ? checkForSite(backup, restorers) : checkForNewCluster(backup, targets);
+    if (isIntoOwnCluster) {
+      checkForSite(files, restorers);
+    }
+    Backup checked = isIntoOwnCluster ? backup : checkForNewCluster(backup, targets);
     Backup.Summary summary = checked.summaryOf(site);
     output.progress().printf("Restoring %s.%n", summary.inWords());
     List<Filled> nodes = new ArrayList<>();
@@ -178,10 +188,22 @@ public final class RestoreCommand implements Callable<Integer> {
     progress.end();
     output.print(
         new Restored(summary, nodes),
-        out -> out.println(isIntoOwnCluster ? nextStepsOfSite() : NEXT_STEPS));
+        out -> out.println(isIntoOwnCluster ? nextStepsOfSite(targets.getFirst()) : NEXT_STEPS));
     if (isIntoOwnCluster) {
-      requireAllOfSite(backup, targets);
+      requireAllOfSite(files, targets);
     }
+  }
+
+  private SeveralBackups withOthers(Backup first, boolean isIntoOwnCluster) throws IOException {
+    if (!isIntoOwnCluster && !otherSources.isEmpty()) {
+      throw usage("--also is for --site, in the cluster that was backed up");
+    }
+    List<Backup> all = new ArrayList<>(List.of(first));
+    for (Path other : otherSources) {
+      all.add(Backup.open(other));
+      output.progress().printf("Also reading %s.%n", all.getLast().summary().inWords());
+    }
+    return new SeveralBackups(all);
   }
 
   /** Such a node gets no data directory, so that it can yet be filled from another backup. */
@@ -189,13 +211,13 @@ public final class RestoreCommand implements Callable<Integer> {
     return restorer.groups().isEmpty() && !waived.names().isEmpty();
   }
 
-  private String nextStepsOfSite() {
+  private String nextStepsOfSite(Target target) {
     return """
     Once all the site's new nodes are restored, start them and run 'viewq recover'. No task is given
     out until you have checked the tasks against the floor and, with the old nodes stopped, run
     'viewq resume --site %s --old-nodes-stopped'.\
     """
-        .formatted(site);
+        .formatted(replacedSite(target).place());
   }
 
   private Backup checkForNewCluster(Backup backup, List<Target> targets)
@@ -207,23 +229,23 @@ public final class RestoreCommand implements Callable<Integer> {
   }
 
   /** It reads only the files that are needed, which may be a small part of a full backup. */
-  private Backup checkForSite(Backup backup, Map<Target, Restorer> restorers)
+  private static void checkForSite(SeveralBackups backup, Map<Target, Restorer> restorers)
       throws IOException, InterruptedException {
     backup.checkFilesOf(
         restorers.values().stream().flatMap(it -> it.files().stream()).distinct().toList());
-    return backup;
   }
 
   /** The other groups are restored all the same, since there may be no better backup. */
-  private void requireAllOfSite(Backup backup, List<Target> targets) {
+  private void requireAllOfSite(BackupSource backup, List<Target> targets) {
     SortedSet<Integer> lacking = new TreeSet<>();
     targets.forEach(target -> lacking.addAll(replacedSite(target).groupsLackingIn(backup)));
     if (lacking.isEmpty()) {
       return;
     }
     String problem =
-        "the backup lacks the tasks of groups %s, which are now of %s; all others are restored. A full backup may have them: delete the restored data, and run this with that. Otherwise go on. 'viewq recover' looks for a copy, and needs --start-empty if there is none"
-            .formatted(Terminal.ranges(List.copyOf(lacking)), site);
+        "the backup lacks the tasks of groups %s, which are now at %s; all others are restored. A full backup may have them, or that of the site which they belong to or came from: delete the restored data, and run this again with '--also BACKUP'. Otherwise go on. 'viewq recover' looks for a copy, and needs --start-empty if there is none"
+            .formatted(
+                Terminal.ranges(List.copyOf(lacking)), replacedSite(targets.getFirst()).place());
     if (!waived.names().contains(site)) {
       throw new CommandException(ExitCode.UNAVAILABLE, problem);
     }

@@ -198,7 +198,18 @@ record PromotionPlan(
 
   void requirePossible(boolean mayStartEmpty) {
     List<Health.Group> serving = serving();
-    if (isNew() && !isUndo() && (!serving.isEmpty() || groups().isEmpty())) {
+    List<Integer> waiting = groups().stream().filter(it -> !servingNumbers().contains(it)).toList();
+    if (isNew() && !isUndo() && !serving.isEmpty() && !waiting.isEmpty()) {
+      // A switch needs every group to serve.
+      throw new CommandException(
+          ExitCode.REFUSED,
+          "%s is serving groups %s, and is promoted only as a whole, so nothing was changed. Start the missing nodes of groups %s. If their disks are lost, stop the other nodes of %s, run this again, and then start those for 'viewq standby gap'"
+              .formatted(
+                  change.site(),
+                  Terminal.ranges(servingNumbers()),
+                  Terminal.ranges(waiting),
+                  before.site(change.site()).orElseThrow().place()));
+    } else if (isNew() && !isUndo() && (!serving.isEmpty() || groups().isEmpty())) {
       throw new CommandException(
           ExitCode.REFUSED,
           "%s is serving%s, so nothing was changed. 'viewq standby switch %1$s --to %s' moves it with nothing lost"

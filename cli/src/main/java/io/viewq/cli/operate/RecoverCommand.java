@@ -19,8 +19,6 @@ import io.viewq.admin.nodes.RecoveryPlan;
 import io.viewq.api.backend.Awaited;
 import io.viewq.cli.options.ClusterOptions;
 import io.viewq.cli.text.Output;
-import io.viewq.cluster.topology.Site;
-import io.viewq.cluster.topology.Standbys;
 import io.viewq.cluster.topology.Topology;
 import io.viewq.group.NodeId;
 import java.io.BufferedReader;
@@ -133,13 +131,15 @@ public final class RecoverCommand implements Callable<Integer> {
         return;
       }
       HealthText.likeGroups(out, health, health.waiting());
-      hintAtStandbys(plan, out);
+      CopiesElsewhere copies = new CopiesElsewhere(plan);
+      copies.hintAtStandbys(out);
       if (plan.steps().isEmpty()) {
         throw new CommandException(ExitCode.UNAVAILABLE, whyLeftOut(plan));
       }
       out.println();
       RecoveryText.print(plan, out);
       requireHistoryKept(plan);
+      copies.requireNoOldDataPassedOver(nodes);
       if (!plan.recoversDirectory() && !health.directory().serves()) {
         throw new CommandException(ExitCode.UNAVAILABLE, DIRECTORY_FIRST);
       }
@@ -248,18 +248,6 @@ public final class RecoverCommand implements Callable<Integer> {
       HealthText.likeGroups(out, recovered, recovered.waiting(), recovered.directory());
       throw new CommandException(
           ExitCode.UNAVAILABLE, whyUnfinished(nodes, plan, recovered, recovery.refusals()));
-    }
-  }
-
-  /** A recovery looks at no copy, though that may be further on than the disks that are left. */
-  private static void hintAtStandbys(RecoveryPlan plan, PrintWriter out) {
-    for (Site site : Standbys.fedSitesOf(plan.map())) {
-      if (plan.health().waiting().stream()
-          .anyMatch(it -> Standbys.covers(plan.map(), site.name(), it.group()))) {
-        out.printf(
-            "The standby of %s may have more than its own nodes: see 'viewq standby promote %1$s --dry-run'.%n",
-            site.name());
-      }
     }
   }
 
