@@ -10,3 +10,4 @@ Found by a model that tested `cluster discard`. A supervisor had paused a queue 
 A group cannot know whether the other owner has a reply's task. So replies get a file of their own, whose lines `import` refuses until a person has checked them.
 
 **Tests.** `OwnedZonesTest.aPausedQueuesPauseIsSavedWithItsTasks`, which showed the bug before, and `aDelayedTaskIsSavedWithItsDelayAndAReplyApartFromTheOtherTasks`.
+The comparisons with earlier releases (`MachinePair`) still demand the same saved tasks, but put the replies last on both sides.

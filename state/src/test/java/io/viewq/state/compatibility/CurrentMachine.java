@@ -172,6 +172,11 @@ final class CurrentMachine implements Machine, StateMachine.Listener, ZoneSource
 
   @Override
   public void saveTasks(long position, TaskState state, Consumer<Consumer<SurrenderedTask>> tasks) {
+    saveReplies(position, tasks);
+  }
+
+  @SuppressWarnings("MissingOverride") // It is also compiled against 0.5.0, which lacks it.
+  public void saveReplies(long position, Consumer<Consumer<SurrenderedTask>> tasks) {
     tasks.accept(
         task ->
             effects

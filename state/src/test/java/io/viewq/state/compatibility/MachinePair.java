@@ -13,6 +13,8 @@ import io.viewq.state.compatibility.Machine.Image;
 import io.viewq.state.compatibility.Machine.Verdict;
 import io.viewq.state.tasks.Dice;
 import io.viewq.state.tasks.LogVersion;
+import io.viewq.state.tasks.TaskIds;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiFunction;
@@ -172,7 +174,11 @@ final class MachinePair {
         effects.ended().stream()
             .map(it -> new Ended(it.session(), it.seq(), replyIn(it.reply())))
             .toList(),
-        effects.surrendered().stream().map(it -> parse(TaskInfo.parser(), it)).toList(),
+        effects.surrendered().stream()
+            .map(it -> parse(TaskInfo.parser(), it))
+            // Earlier releases save replies among the other tasks, and this one after them.
+            .sorted(Comparator.comparing(it -> TaskIds.isOfReply(it.getId())))
+            .toList(),
         effects.children().stream().map(Image::group).toList());
   }
 
