@@ -279,6 +279,7 @@ final class OrderedCalls {
   }
 
   void snapshotInstalled() {
+    timerSender.snapshotInstalled();
     sentMessages.loseAll(this::awaitExpiry);
     waiters.results.sendAgainIf(_ -> true);
     waiters.others().forgetAll();

@@ -137,6 +137,18 @@ final class TimerSender {
     }
   }
 
+  /**
+   * A recovered history's group time can be far behind that of the state which it replaces. A grace
+   * that ends later than any of its own could would then hold every lease for as long.
+   */
+  void snapshotInstalled() {
+    long latestMillis =
+        state.checkpoint().timeMillis() + LONGEST_WAIT_MILLIS + StateMachine.LEASE_GRACE_MILLIS;
+    if (graceEndMillis > latestMillis) {
+      graceEndMillis = 0;
+    }
+  }
+
   /** Must hear of each entry that ran timers. */
   void noteEntry(long beganMillis, long endedMillis) {
     rest.noteEntry(beganMillis, endedMillis);

@@ -120,6 +120,37 @@ final class SurvivorScenariosTest extends DeviceStory {
   }
 
   @Test
+  void aGraceFromTheLostHistoryHoldsNoLease() {
+    enqueue(A, "x");
+    story.runFor(ofMillis(100));
+    story.dismissCheckers();
+    story.crash(C);
+    story.runFor(ofSeconds(200));
+    story.node(A).setPaused(true);
+    story.runFor(ofSeconds(8));
+    story.node(A).setPaused(false);
+    enqueue(B, "lost");
+    story.partition(B);
+    story.wipe(A);
+    story.start(A, C);
+    story.runFor(ofSeconds(3));
+    assertThat(story.node(A).recover(0, Consent.TO_NEWEST_LOG)).isTrue();
+    story.awaitView(A, C);
+    story.resume(0, C);
+    story.mend();
+    story.awaitView(A, B, C);
+    story.favour(B);
+    story.crash(story.sequencer().orElseThrow());
+    story.runFor(ofSeconds(35));
+    assertThat(story.sequencer()).contains(B);
+
+    succeed(story.openSession("spare"), B, Verbs.claim("x", ofSeconds(1)));
+    story.runFor(ofSeconds(3));
+
+    assertThat(story.stateOf("x", B)).isEqualTo(TaskState.OVERDUE);
+  }
+
+  @Test
   void aWordThatCannotBeActedOnLapses() {
     emptyAAndB();
     story.node(C).setPaused(true);
