@@ -32,8 +32,11 @@ The tester's port of the recipe to C was changed in step. Its script now has the
 | The former recipe | A kill, at 65% | 1,416; 533 ms | 1,011; 1,684 | 802 ms |
 | With the fixed pause | The same | 1,513; 154 ms | 1,555; 0 | 160 ms |
 | The recipe | A kill, at 80% | 1,787; 287 ms | 1,653; 0 | 145 ms |
+| The recipe | Three times the capacity for 20 s, from 65% | 1,412; 249 ms | 1,489; 0 | 83 ms |
 
-One more run at 80% did not carry its load calmly before the fault, with no dials, and was given up. The full size needs 12 quiet cores, and has not been run.
+One more run at 80% did not carry its load calmly before the fault, with no dials, and was given up. The burst's first try never opened all its sessions, while the machine's load average rose above 2,000.
+That load came from a fleet of 1,200 Python clients, 100 to a process, whose nodes shared one core. It opened 44 sessions, and so says nothing of a storm after a fault. By reading, a copy whose thread has not yet run counts as unable to connect, and brings another every 150 ms. That is a lead.
+The full size needs 12 quiet cores, and has not been run.
 
 ## Cost
 
