@@ -64,6 +64,15 @@ class StandbySiteTest(ScriptedTest):
 
         self.assertRaises(viewq.AccessError, self.zone.task, "a")
 
+    def test_it_also_ends_a_worker_whose_calls_have_no_timeout(self) -> None:
+        self.session_that_knows_the_standby(timeout_s=3)
+        self.script.placement = refusal(401, "unauthenticated")
+        worker = viewq.Worker(self.zone, "w", "q", print)
+        running = self.enterContext(concurrent.futures.ThreadPoolExecutor()).submit(worker.run)
+        self.addCleanup(worker.stop)
+
+        self.assertIsInstance(running.exception(60), viewq.AccessError)
+
     def test_a_new_client_finds_it_through_the_nodes_that_it_was_given(self) -> None:
         self.script.fixed[self.ports[0]] = LOST
         self.place_zone("c:2", at=2, standby=0)

@@ -112,7 +112,7 @@ class Exchange:
 
     def _await_result(self) -> Answer:
         began = time.monotonic()
-        while (now := time.monotonic()) < self._deadline:
+        while (now := time.monotonic()) < self._deadline and not self._refusal_at_standby(began):
             if self._refusal is None and now >= self._next_step():
                 self._act(now)
             until = self._deadline if self._refusal else min(self._next_step(), self._deadline)
@@ -130,9 +130,11 @@ class Exchange:
                 break
         if self._refusal is None:
             self._note_unserved()
-        at_standby = self._standby_site.refusal_since(began) if self._standby_site else None
         timeout = NoAnswerError("no_answer", f"The timeout passed. {self._trouble}")
-        raise self._refusal or at_standby or timeout
+        raise self._refusal or self._refusal_at_standby(began) or timeout
+
+    def _refusal_at_standby(self, since: float) -> ViewqError | None:
+        return self._standby_site.refusal_since(since) if self._standby_site else None
 
     def _next_step(self) -> float:
         """A copy that cannot connect loads no node, so the next need not wait ever longer."""

@@ -637,6 +637,8 @@ class WorkerLoop:
             self._doubt(error, held if is_report else None)
 
     def _doubt(self, error: Exception, reported: _Held | None) -> None:
+        if self._session is None and isinstance(error.__cause__, AccessError):
+            self._fail(error.__cause__)  # An opening has no `resolve`, which would be refused.
         self._is_unsure = True
         if reported is not None:
             reported.is_report_in_doubt = True

@@ -70,6 +70,16 @@ class StandbySiteTest extends ScriptedTest {
   }
 
   @Test
+  void itAlsoEndsACallWithoutADeadlineSuchAsAWorkers() {
+    Call<?> read = open(cluster.client().clusterId("c").minHedgeDelay(HEDGE)).zone().queues();
+    List.of(1, 2, 3).forEach(node -> cluster.node(node).kill());
+    cluster.promoteAt(4);
+    cluster.refusesTokens = true;
+
+    assertThat(catchThrowable(read::run)).isInstanceOf(AccessException.class);
+  }
+
+  @Test
   void aNewClientFindsItThroughTheNodesThatItWasGiven() {
     List.of(1, 2, 3).forEach(node -> cluster.node(node).kill());
     cluster.promoteAt(4);

@@ -34,8 +34,14 @@ final class Rejections {
     this.rejected = voters.stream().filter(Link::isRejected).collect(Collectors.toList());
   }
 
-  /** Returns why trying on is futile, if it is: half of the nodes say so, and the rest are down. */
+  /**
+   * Returns why trying on is futile, if it is: the standby says so, or half of the nodes do and the
+   * rest are down.
+   */
   @Nullable String ending(Exchange call) {
+    if (standbySite.isTokenSurelyRefusedDuring(call)) {
+      return standbySite.tokenRefusalDuring(call);
+    }
     long startedAt = call.startedAt();
     long rejectedSince = rejected.stream().mapToLong(Link::rejectedSince).min().orElse(startedAt);
     boolean countsSilence = EventLoop.now() - Math.max(startedAt, rejectedSince) >= SILENCE_MILLIS;

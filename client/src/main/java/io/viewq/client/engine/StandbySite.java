@@ -5,6 +5,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -95,11 +96,17 @@ final class StandbySite {
 
   /** Without the map a call can never follow the site, and no node there can say why. */
   @Nullable String tokenRefusalDuring(Exchange call) {
-    return nodes.stream()
-        .filter(link -> link.wasRejectedDuring(call) && link.isTokenRefused())
-        .findFirst()
-        .map(Link::lastFailure)
-        .orElse(null);
+    return refusingDuring(call).findFirst().map(Link::lastFailure).orElse(null);
+  }
+
+  /** One node's clock or key may be wrong, but not its word on a revocation. */
+  boolean isTokenSurelyRefusedDuring(Exchange call) {
+    return 2 * refusingDuring(call).count() > nodes.size()
+        || refusingDuring(call).anyMatch(Link::isTokenRevoked);
+  }
+
+  private Stream<Link> refusingDuring(Exchange call) {
+    return nodes.stream().filter(link -> link.wasRejectedDuring(call) && link.isTokenRefused());
   }
 
   private @Nullable Link nextKeeper() {
