@@ -6,8 +6,8 @@ Found by a model that tested the operator's tools on real processes. A promoted 
 
 **Cause.** A recovery asks only the nodes that have seats. Its hint at a standby left out sites that keep old data. A gap begins at the promotion's position, and assumes that the group has all before it.
 
-**Fix.** `recover` refuses to begin such a group empty while a node at the old place answers with a copy of it, or of an ancestor. It names the undoing, and `standby remove --force` for giving the data up. The hint at a working standby now has `--to`, which a site that serves at its host needs.
+**Fix.** `recover` refuses to begin such a group empty until the discard. It names the undoing, and `standby remove --force` for giving the data up. The hint at a working standby now has `--to`, which a site that serves at its host needs.
 
-**Cost.** The host's own groups wait for that choice too. Old nodes that are down cannot be asked, and `--start-empty` then goes ahead as before.
+**Cost.** The host's own groups wait for that choice too. A first fix refused only if an old node answered with a copy, and so missed old nodes that were down.
 
-**Test.** `LostHostTest.aPromotedGroupDoesNotStartEmptyWhileItsOldNodeHasItsTasks`.
+**Test.** `LostHostTest.aPromotedGroupDoesNotStartEmptyWhileItsOldNodeMayHaveItsTasks`.

@@ -46,10 +46,8 @@ class LostHostTest extends InProcessClusterScenario {
   }
 
   @Test
-  void aPromotedGroupDoesNotStartEmptyWhileItsOldNodeHasItsTasks() throws Exception {
+  void aPromotedGroupDoesNotStartEmptyWhileItsOldNodeMayHaveItsTasks() throws Exception {
     promote();
-    cluster.start(3);
-    await(() -> !cluster.get(3, "/v1/node/report").path("copies").isEmpty());
     cluster.crash(2);
     cluster.install(2, cluster.files());
     startAndAwaitItsPlea(2);
@@ -58,6 +56,8 @@ class LostHostTest extends InProcessClusterScenario {
 
     assertThat(emptying.exitCode()).as("%s", emptying).isEqualTo(ExitCode.REFUSED.number());
     assertThat(emptying.err()).contains("'viewq standby promote wh01 --to wh01'");
+    cluster.start(3);
+    await(() -> !cluster.get(3, "/v1/node/report").path("copies").isEmpty());
     succeed(cluster.viewq("standby promote wh01 --to=wh01 --yes"));
     succeed(cluster.viewq("recover --yes --start-empty"));
     assertThat(cluster.readyIn("wh01-a", 3)).isOne();

@@ -4,13 +4,9 @@ import static java.util.Objects.requireNonNull;
 
 import io.viewq.admin.CommandException;
 import io.viewq.admin.ExitCode;
-import io.viewq.admin.nodes.HeldCopies;
-import io.viewq.admin.nodes.Nodes;
 import io.viewq.admin.nodes.RecoveryPlan;
 import io.viewq.cluster.topology.Fences;
-import io.viewq.cluster.topology.Member;
 import io.viewq.cluster.topology.Site;
-import io.viewq.cluster.topology.SplitLineage;
 import io.viewq.cluster.topology.Standbys;
 import io.viewq.cluster.topology.Topology;
 import java.io.PrintWriter;
@@ -33,45 +29,23 @@ record CopiesElsewhere(RecoveryPlan plan) {
   }
 
   /**
-   * Refuses to begin a group empty whose old data is in reach. A gap lists only what followed the
-   * promotion, so it would omit those tasks, and the discard would delete their last copy.
+   * Refuses to begin a promoted group empty. A gap lists only what followed the promotion, so it
+   * would omit the earlier tasks, and the discard would delete their last copy.
    */
-  void requireNoOldDataPassedOver(Nodes nodes) {
+  void requireNoOldDataPassedOver() {
     Topology map = plan.map();
     for (Site site : Standbys.sitesOf(map)) {
       List<Integer> emptied =
           Standbys.groupsOf(map, site.name()).stream()
-              .filter(plan.withoutData()::contains)
+              .filter(it -> plan.withoutData().contains(it) && !map.group(it).owesEra())
               .toList();
-      if (emptied.isEmpty() || !Fences.keepsOldData(map, site.name())) {
-        continue;
-      }
-      HeldCopies copies = copiesAt(hostOf(site), nodes);
-      List<Integer> kept =
-          emptied.stream()
-              .filter(
-                  group ->
-                      SplitLineage.of(map, group).line().stream()
-                          .anyMatch(it -> !copies.of(it).isEmpty()))
-              .toList();
-      if (!kept.isEmpty()) {
+      if (!emptied.isEmpty() && Fences.keepsOldData(map, site.name())) {
         throw new CommandException(
             ExitCode.REFUSED,
-            "%s would begin empty, though the nodes of %s have the tasks from before %s was promoted, so nothing was changed. Go on from those with 'viewq standby promote %3$s --to %2$s', or give them up with 'viewq standby remove %3$s --force'"
-                .formatted(plan.describe(kept), hostOf(site), site.name()));
+            "%s would begin empty, though the nodes of %s may have the tasks from before %s was promoted, so nothing was changed. Start those, and go on from them with 'viewq standby promote %3$s --to %2$s'. Only if they are lost too, give them up with 'viewq standby remove %3$s --force'"
+                .formatted(plan.describe(emptied), hostOf(site), site.name()));
       }
     }
-  }
-
-  private HeldCopies copiesAt(String place, Nodes nodes) {
-    List<String> running = plan.health().running();
-    return HeldCopies.at(
-        plan.map().nodes().stream()
-            .filter(it -> it.site().equals(place))
-            .map(Member::node)
-            .filter(it -> running.contains(it.toString()))
-            .toList(),
-        nodes);
   }
 
   private static String hostOf(Site site) {

@@ -139,7 +139,7 @@ public final class RecoverCommand implements Callable<Integer> {
       out.println();
       RecoveryText.print(plan, out);
       requireHistoryKept(plan);
-      copies.requireNoOldDataPassedOver(nodes);
+      copies.requireNoOldDataPassedOver();
       if (!plan.recoversDirectory() && !health.directory().serves()) {
         throw new CommandException(ExitCode.UNAVAILABLE, DIRECTORY_FIRST);
       }
