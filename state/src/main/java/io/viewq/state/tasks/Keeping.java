@@ -14,7 +14,7 @@ import io.viewq.rows.RowWriter;
  *
  * @param priority the most urgent of the tasks that are parked for its sake
  * @param endMillis when those must be reopened at the latest
- * @param idleSinceMillis {@link #NOT_IDLE} if a task has taken a place since it was last kept
+ * @param idleSinceMillis {@link #NOT_IDLE} if the wait has {@linkplain #takenBy ended}
  * @param neededMillis when the need was last seen
  * @param lapses how many there have been since an urgent task last got the place
  * @param openUntilMillis the end of the time that follows the last of those
@@ -35,10 +35,14 @@ record Keeping(
 
   static final Keeping NONE = new Keeping(Long.MAX_VALUE, Long.MAX_VALUE, NOT_IDLE, 0, 0, 0);
 
-  /** Takes a lock at which nothing is parked yet. A need that only flickers is one long wait. */
+  /**
+   * Takes a lock at which nothing is parked yet. A need that comes and goes is one long wait. It
+   * does so with each claim of a device that claims too seldom to keep its queue attended.
+   */
   Keeping begun(long nowMillis) {
     boolean goesOn =
-        idleSinceMillis != NOT_IDLE && nowMillis - neededMillis < KeptLocks.ATTENDED_MILLIS;
+        idleSinceMillis != NOT_IDLE
+            && nowMillis - neededMillis < FIRST_WAIT_MILLIS << MOST_DOUBLINGS;
     return new Keeping(
         Long.MAX_VALUE,
         Long.MAX_VALUE,
@@ -73,8 +77,14 @@ record Keeping(
     return new Keeping(priority, endMillis, idleSinceMillis, nowMillis, lapses, openUntilMillis);
   }
 
-  /** Takes the priority of a task that has got a place. */
-  Keeping takenBy(long taker) {
+  /**
+   * Takes the priority of a task that has got a place. The last one stays idle while routine tasks
+   * come and go in the others.
+   */
+  Keeping takenBy(long taker, boolean isLastPlace) {
+    if (!isLastPlace && taker >= priority && !hasLapsed()) {
+      return this;
+    }
     return hasLapsed()
         ? new Keeping(
             priority,

@@ -478,7 +478,7 @@ final class Locks {
         indexes.add(laterHolders(), Rank.ofTicket(task.ticket), task.key);
       }
       if (row.keeping != null) {
-        row.keeping = row.keeping.takenBy(task.priority);
+        row.keeping = row.keeping.takenBy(task.priority, row.isFull());
       }
       save(row);
       if (row.isFull()) {

@@ -105,6 +105,41 @@ class KeptLocksTest {
   }
 
   @Test
+  void itDoesSoThoughItClaimsTooSeldomToKeepTheQueueAttended() {
+    hold("pallet");
+    board.enqueue("rush", needing("rush", "pallet", "aisle").setPriority(URGENT));
+    board.enqueue("clear", needing("clear", "aisle"));
+
+    for (int claims = 0; claims < 2; claims++) {
+      assertThat(board.claim(1, "rush", "clear")).isEmpty();
+      for (int second = 0; second < 25; second++) {
+        board.pass(1_000);
+      }
+    }
+
+    assertThat(ids(board.claim(1, "rush", "clear"))).containsExactly("clear");
+  }
+
+  @Test
+  void theLastPlaceLapsesThoughTheOthersAreInUse() {
+    setCapacity("aisle", 2);
+    hold("pallet");
+    board.enqueue("rush", needing("rush", "pallet", "aisle").setPriority(URGENT));
+    board.enqueue("clear", needing("clear", "aisle"));
+
+    for (int second = 0; board.state("clear") == TaskState.READY; second++) {
+      assertThat(second).isLessThan(35);
+      board.enqueue("pick", task().setLock("aisle"));
+      ClaimedTask pick = claimForAnHour("pick");
+      board.claim(1, "rush", "clear");
+      board.pass(1_000);
+      board.apply(completion(pick));
+    }
+
+    assertThat(board.nowMillis).isGreaterThanOrEqualTo(Keeping.FIRST_WAIT_MILLIS);
+  }
+
+  @Test
   void routineTasksThatOutlastTheWaitDoNotStarveTheUrgentOne() {
     int routineSeconds = 200;
     List<String> locks = List.of("pallet", "aisle");
