@@ -12,7 +12,6 @@ import io.viewq.cluster.topology.Topology;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
-import java.util.Optional;
 
 /**
  * The {@link WorkSincePromotion} as the replicas that an undoing has fenced show it. Only then can
@@ -32,7 +31,7 @@ record LateWork(String site, Topology map, List<Integer> serving) {
     }
     return awaitFenced(nodes).stream()
         .filter(old -> map.group(old.group()).owesEra() && !old.isMajorityUnread())
-        .filter(old -> undoneIn(old.group()).filter(old::mayHaveChangedTasksSince).isPresent())
+        .filter(old -> undoneIn(old.group()).stream().anyMatch(old::mayHaveChangedTasksSince))
         .map(OldGroup::group)
         .toList();
   }
@@ -66,10 +65,17 @@ record LateWork(String site, Topology map, List<Integer> serving) {
         .toList();
   }
 
-  /** A group that has been split off since goes on in its ancestor's positions. */
-  private Optional<Fence.Group> undoneIn(int group) {
-    return SplitLineage.of(map, group).line().reversed().stream()
-        .flatMap(it -> earlierFences().stream().flatMap(fence -> fence.group(it).stream()))
-        .findFirst();
+  /**
+   * Returns the group's earlier promotions, back to the last that is known to have begun. Later
+   * ones may be left from commands that were interrupted. A group that has been split off since
+   * goes on in its ancestor's positions.
+   */
+  private List<Fence.Group> undoneIn(int group) {
+    List<Fence.Group> all =
+        SplitLineage.of(map, group).line().reversed().stream()
+            .flatMap(it -> earlierFences().stream().flatMap(fence -> fence.group(it).stream()))
+            .toList();
+    long unbegun = all.stream().takeWhile(it -> it.keptTo() == Fence.UNKNOWN).count();
+    return all.stream().limit(unbegun + 1).toList();
   }
 }

@@ -197,6 +197,7 @@ final class PromoteCommand extends DirectoryCommand {
       return;
     }
     String place = KeptPositions.fenceIn(undone, site).orElseThrow().place();
+    requireNoneBegun(undone, groups, place);
     output.progress().printf("%s has confirmed more meanwhile, so %s stays there.%n", place, site);
     PromotionPlan back =
         PromotionPlan.make(directory, cluster.reach(output), undone, site, place).orElseThrow();
@@ -208,6 +209,21 @@ final class PromoteCommand extends DirectoryCommand {
         ExitCode.REFUSED,
         "groups %s confirmed changes of tasks just before the undoing, so that was taken back. %s serves at %s with nothing lost, but its sessions have ended. %s"
             .formatted(Terminal.ranges(groups), site, place, WorkSincePromotion.waysOn(site)));
+  }
+
+  /** Turning back takes all groups, and would give up what such a one has confirmed since. */
+  private void requireNoneBegun(Topology undone, List<Integer> withLateWork, String place) {
+    List<Integer> begun =
+        KeptPositions.groupsIn(undone, site).stream()
+            .map(Fence.Group::group)
+            .filter(it -> !undone.group(it).owesEra())
+            .toList();
+    if (!begun.isEmpty()) {
+      throw new CommandException(
+          ExitCode.REFUSED,
+          "groups %s have confirmed changes of tasks at %s, and do not serve yet. The undoing cannot be taken back, since groups %s have gone on from it. Add --force to finish it, and then bring that work over with 'viewq standby gap %s --export DIR'"
+              .formatted(Terminal.ranges(withLateWork), place, Terminal.ranges(begun), site));
+    }
   }
 
   private void report(Topology map, boolean hasBegun) {
