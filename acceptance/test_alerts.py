@@ -37,7 +37,8 @@ class AlertsTest(unittest.TestCase):
                 self.assertLessEqual(metrics, exported.keys())
                 grouped = " ".join(re.findall(r"by \((.*?)\)", rule["expr"]))
                 used = re.findall(r"\w+", grouped) + re.findall(r'(\w+)[=!][~=]?"', rule["expr"])
-                offered = ADDED_BY_PROMETHEUS.union(*(exported[name] for name in metrics))
+                made = re.findall(r'"(\w+)", "\$1"', rule["expr"])  # By label_replace.
+                offered = ADDED_BY_PROMETHEUS.union(made, *(exported[name] for name in metrics))
                 self.assertLessEqual(set(used), offered)
 
     def samples_of_a_standby(self) -> list[tuple[str, str]]:

@@ -25,6 +25,13 @@ final class ComparedReply {
       case EVENTS -> part.setEvents(of(reply.getEvents()));
       case LOCK ->
           part.setLock(reply.getLock().toBuilder().clearCapacity().clearHeld().clearHolders());
+      // Release 0.5.0 also names the prefixes that the request's token may not see.
+      case RESUMED -> {
+        if (reply.getResumed().hasQuarantine()) {
+          var left = reply.getResumed().getQuarantine().toBuilder().clearResumedPrefixes();
+          part.setResumed(reply.getResumed().toBuilder().setQuarantine(left));
+        }
+      }
       case TAG -> part.setTag(of(reply.getTag()));
       case QUEUE -> part.setQueue(of(reply.getQueue()));
       case QUEUES ->

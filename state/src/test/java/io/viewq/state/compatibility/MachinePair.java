@@ -4,6 +4,8 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
 import io.viewq.group.Checkpoint;
+import io.viewq.protocol.ZonePrefix;
+import io.viewq.protocol.wire.Event;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
 import io.viewq.protocol.wire.TaskInfo;
@@ -123,9 +125,25 @@ final class MachinePair {
     Reply former = parse(Reply.parser(), released.read(request.toByteArray(), nowMillis));
     if (earlierVersion == 0) {
       Reply present = replyIn(current.read(request.toByteArray(), nowMillis));
-      expectSame(request, ComparedReply.of(former), present);
+      List<Event> kept = eventsOfOwnZones(former);
+      if (kept.size() == former.getEvents().getEventsCount()) {
+        expectSame(request, ComparedReply.of(former), present);
+      } else {
+        // Today's code leaves a second owner's events out, so a full page of it can go further.
+        long compared = former.getEvents().getMore() ? kept.size() : Long.MAX_VALUE;
+        expectSame(request, kept, eventsOfOwnZones(present).stream().limit(compared).toList());
+      }
     }
     return former;
+  }
+
+  private static List<Event> eventsOfOwnZones(Reply reply) {
+    return reply.getEvents().getEventsList().stream()
+        .filter(
+            event ->
+                reply.getGivenAway().getSitesList().stream()
+                    .noneMatch(site -> ZonePrefix.ofSite(site).covers(event.getZone())))
+        .toList();
   }
 
   /**
