@@ -16,6 +16,11 @@ Each fix's own page has the details. "Read" means that a model which did not mak
 | `PromotionRun`, `StandbysTest`, one scenario of a promotion | Keepers change in number, and a move begins before the promotion, since a later one is refused | None |
 | `test_aio.py` | It waits for all cancelled claims to be given back, and not for two seconds | None |
 | The comparisons with earlier releases | See [what guards level 3](../decisions/guarding-level-3.md) | None |
+| `ModelTest`, `WavesModelTest`, `AnswerChecks`, four tests of `next` | [An empty `next` is allowed at level 4](../decisions/bounding-searches.md). `WavesModelTest` always has tight limits, so it allows one at any time | Read: eased as far as the new promise, and that one further |
+| `ComparedReply`, the lab's `Writes` | A tag's claimed and overdue tasks are compared as a sum. Either answer is taken for a repeat ahead of a step | Read: **both looser than needed** |
+| `MixedRun` | It caps each entry's work. The caps were raised twice after failures | Read: stricter than before |
+| `MachinePair`, `ComparedReply` | Events of zones that have been given back, and a resume's list of prefixes, are not compared with 0.5.0. Neither is in a digest | None |
+| `true-words.test.js`, `supervisor.test.js`, `StandbyTest`, `test_alerts.py`, `RestoredTokenKeyTest` | New wording, one more series of the placement, labels that a rule makes, and old tokens that are now refused | None |
 
 ## Testers' scripts that no longer run as they were
 
@@ -34,7 +39,10 @@ Narrower, or dearer:
 
 - No zone moves into or out of a site between its promotion and the discard.
 - After a keeper's reboot its lag is unknown until the site answers.
-- A recovery leaves the entries that it cannot know to be stable in files, and needs room for them.
+- A recovery leaves the entries that it cannot know to be stable in files. Without room for a copy, it cannot be undone.
+- A completion's `next` can be empty though a task is free, and a kept place lapses.
+- [Three sentences of the manual](../bugs/the-manual-promised-too-much.md#what-changed-in-the-promises) now name limits that they always had.
+- A client dials nothing because an answer is late, so it reaches a new address or leaves a frozen node later.
 - A restarted Worker resumes at once only if no marked process is left, and in Java only with `prlimit`.
 - Requeues are 15 s late for as long as a node is down.
 - A host's backup no longer has its guests.

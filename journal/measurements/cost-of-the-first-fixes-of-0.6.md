@@ -14,3 +14,17 @@ The host withheld much CPU in the first run of 0.5.0, and some in the first of t
 
 No cost shows. No fix was meant to gain anything here, and the host grew quieter from run to run, so the difference is not claimed as a gain.
 The failover was not measured on this commit. [What the fixes cost in availability](checks-changed-for-0.6.md#promises) is listed apart.
+
+## With the bounds on entries, flight and disks
+
+Commit a8dfab15 against release 0.5.0, in the same way. The host withheld some CPU in the first two runs of 0.5.0.
+
+| | 0.5.0 | a8dfab15 |
+|---|---|---|
+| `./viewq bench`, thousands of operations a second | 369; 454; 449 | 450; 457; 480 |
+| Its CPU-µs an operation | 53.7; 46.4; 46.9 | 47.0; 46.2; 43.9 |
+| The warehouse load, with a million tasks: CPU-µs | 359; 349; 340 | 346; 362; 348 |
+| Its claim p99, ms | 9.3; 8.6; 8.0 | 8.5; 8.4; 7.8 |
+| The longest wait for a silent server, one fault after 22 s, ms | 141; 170; 106 | 98; 176; 101 |
+
+No cost shows, and no gain: the ranges overlap. Bulk loads, HTTP devices and thin links were not timed.
