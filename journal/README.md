@@ -14,8 +14,10 @@ Start with [the flush](decisions/flush-and-primary-partition.md), [operation IDs
 - [A promotion, and its fence](decisions/promotion-and-its-fence.md)
 - [A split that no map knows comes back from its parent](decisions/splits-that-no-map-knows.md)
 - [A standby's copies](decisions/standby-copies.md)
+- [Claim tokens that are ahead of the clock](decisions/tokens-ahead-of-the-clock.md)
 - [Custody of copies, and one change at a time](decisions/custody-of-copies.md)
 - [The switch, the gap and the way home](decisions/the-way-home.md)
+- [What a lost history cannot tell](decisions/what-a-lost-history-cannot-tell.md)
 - [What a promotion can know of its loss](decisions/what-a-promotion-can-know.md)
 - [Where a group's tasks are](decisions/where-a-groups-tasks-are.md)
 - [Where an era begins](decisions/where-an-era-begins.md)
@@ -38,6 +40,15 @@ Start with [the flush](decisions/flush-and-primary-partition.md), [operation IDs
 ### Feeds and searches
 
 - [A feed's first page fixes a place in every group](decisions/feed-cursors.md)
+- [Naming a history in a cursor](decisions/naming-a-history.md)
+
+### Full disks
+
+- [One rule for the room that a whole copy takes](decisions/room-for-copies.md)
+
+### Overload and memory
+
+- [A late answer is no reason to dial](decisions/no-dial-for-lateness.md)
 
 ### Replication and failover
 
@@ -71,6 +82,7 @@ Start with [the flush](decisions/flush-and-primary-partition.md), [operation IDs
 
 - [A beat for the ordering thread, and rounds only for fleets](decisions/beat.md)
 - [A heap that follows the live data](decisions/heap-follows-live-data.md)
+- [A limit above all of the window's floors](decisions/flight-limit.md)
 - [Bulk load](decisions/bulk-load.md)
 - [Carrying busy rows across checkpoints](decisions/carried-rows.md)
 - [Checking a write from its frame](decisions/checking-frames.md)
@@ -106,6 +118,7 @@ Start with [the flush](decisions/flush-and-primary-partition.md), [operation IDs
 - [Backoff, crash loops, a freed lock, and rights to queues](decisions/attempts-claims-and-rights.md)
 - [Blob files](decisions/blob-files.md)
 - [Bounded entries](decisions/bounded-entries.md)
+- [Bounding kept locks and wide enqueues](decisions/bounding-searches.md)
 - [Coming due](decisions/coming-due.md)
 - [Draining a full cluster](decisions/full-disks.md)
 - [Events and times](decisions/events.md)
@@ -246,6 +259,7 @@ Start with [the flush](decisions/flush-and-primary-partition.md), [operation IDs
 - [A directory that was recovered at level 1 took forgotten nodes for removed](bugs/recovered-at-the-first-level.md)
 - [A forgotten split's child ran as another group](bugs/forgotten-child-under-a-new-number.md)
 - [A group was founded again, empty](bugs/founding-that-never-reached-the-directory.md)
+- [A guest's own backup could not be restored](bugs/a-guests-own-backup-could-not-be-restored.md)
 - [A keeper said that it was filled, and lacked the latest work](bugs/heir-was-filled-too-soon.md)
 - [A keeper set the same group aside without end](bugs/keeper-set-a-copy-aside-without-end.md)
 - [A keeper that left during a switch deleted the only copies](bugs/keeper-leaving-in-a-switch.md)
@@ -256,11 +270,13 @@ Start with [the flush](decisions/flush-and-primary-partition.md), [operation IDs
 - [A node that a restore had left out kept an earlier release's cluster waiting](bugs/left-out-node-vetoed-a-restore.md)
 - [A node that a restore left out took groups' only copies](bugs/moves-to-a-node-left-out-of-a-restore.md)
 - [A node with a read-only directory started moved groups empty](bugs/empty-start-from-a-map-without-moves.md)
+- [A partly lost site got circular advice](bugs/a-partly-lost-site-got-circular-advice.md)
 - [A promoted site that lost its host too could not be restored](bugs/a-site-that-lost-both-places-could-not-be-restored.md)
 - [A promotion left out a group that was changing sides](bugs/a-promotion-left-out-a-group-that-was-changing-sides.md)
 - [A promotion lost more than its plan showed, and kept the plan's time](bugs/a-promotion-lost-more-than-its-plan-showed.md)
 - [A promotion removed the nodes that had the gap](bugs/promotion-removed-the-nodes-with-the-gap.md)
 - [A promotion took a copy for lost that had passed to its heir](bugs/promotion-missed-an-heir.md)
+- [A rebooted keeper passed for older than its heir](bugs/a-rebooted-keeper-passed-for-older-than-its-heir.md)
 - [A recovered directory could lose revocations, and use a version twice](bugs/recovering-the-directory.md)
 - [A recovered directory never learned what it had forgotten](bugs/directory-learns-back.md)
 - [A recovered group could serve before the directory had the operator's maps](bugs/group-recovered-ahead-of-the-files.md)
@@ -270,12 +286,14 @@ Start with [the flush](decisions/flush-and-primary-partition.md), [operation IDs
 - [A recovery emptied a group that had moved away](bugs/recovery-by-a-map-from-mid-move.md)
 - [A recovery in the middle of an upgrade made an absent site set its data aside](bugs/forced-rise-set-a-sites-data-aside.md)
 - [A recovery of the directory brought a removed node back](bugs/removed-node-came-back.md)
+- [A recovery passed over a promotion's old data](bugs/recover-passed-over-a-promotions-old-data.md)
 - [A recovery passed over the surviving copy](bugs/recovery-passed-over-the-survivor.md)
 - [A recovery preferred a restored backup to a group's live history](bugs/restore-over-a-group-that-has-served.md)
 - [A recovery started groups empty without saying so](bugs/recovery-started-groups-empty.md)
 - [A recovery waited for ever on a low disk](bugs/recovery-waited-for-ever-on-a-low-disk.md)
 - [A recovery's plan left out the nodes that a group was moving to](bugs/recovery-left-out-a-moves-targets.md)
 - [A repeated `recover` gave up a moved zone whose last copy was being made](bugs/recover-missed-a-copy-under-way.md)
+- [A repeated undoing gave up confirmed work, on either side](bugs/a-repeated-undoing-gave-up-work.md)
 - [A reply that was taken in a promotion's gap is made again](bugs/a-reply-taken-in-the-gap-is-made-again.md)
 - [A restore hid a Worker's predecessor](bugs/restore-hid-a-predecessor.md)
 - [A restore reordered held tasks, and dropped a running release](bugs/restore-and-held-tasks.md)
@@ -284,6 +302,7 @@ Start with [the flush](decisions/flush-and-primary-partition.md), [operation IDs
 - [A restored group ended leases in its first 30 seconds](bugs/restore-gave-leases-no-grace.md)
 - [A restored group fell to level 1, and a recovered one rose too soon](bugs/level-after-a-restore-or-recovery.md)
 - [A restored secure cluster refused every request, while `status` said that all groups serve](bugs/restored-cluster-without-a-map.md)
+- [A site was replaced although a forgotten standby had gone on with it](bugs/a-replaced-site-lost-its-forgotten-promotion.md)
 - [A site's restore left a zone to a parent that had gone elsewhere](bugs/site-restore-left-a-child-to-an-absent-parent.md)
 - [A switch deleted a group before a keeper had it](bugs/switch-deleted-a-group-too-soon.md)
 - [A zone that had moved between two forgotten sites had no owner](bugs/zone-between-forgotten-sites.md)
@@ -295,6 +314,7 @@ Start with [the flush](decisions/flush-and-primary-partition.md), [operation IDs
 - [An empty replica kept a split's backup out, and the tasks were purged](bugs/empty-replica-kept-a-splits-backup-out.md)
 - [An old backup could not be restored where the host sets a collector](bugs/old-backup-and-the-hosts-collector.md)
 - [An undoing of a promotion applied an aborted operation](bugs/undoing-applied-an-aborted-operation.md)
+- [An undoing without `--force` gave up a change that was confirmed just before it](bugs/an-undoing-gave-up-a-late-change.md)
 - [Every change hung after a promoted site got new machines](bugs/wait-hung-after-a-promoted-site-was-replaced.md)
 - [Fewer keepers deleted a lost site's last copies](bugs/fewer-keepers-deleted-the-last-copy.md)
 - [First nodes that were installed anew founded a second cluster](bugs/first-nodes-installed-anew.md)
@@ -307,19 +327,24 @@ Start with [the flush](decisions/flush-and-primary-partition.md), [operation IDs
 - [Old disks formed a view that looked ready and refused every request](bugs/old-disks-formed-a-view-that-refused-all.md)
 - [Putting back an outranked copy needed the consent to lose every task](bugs/putting-back-asked-to-lose-everything.md)
 - [Restoring a lost host took its guest back to the backup](bugs/restoring-a-host-took-its-guest-back.md)
+- [Set-aside files lacked a queue's pause and a task's delay, and offered replies](bugs/set-aside-files-lacked-a-pause.md)
 - [The directory could have two histories in one era](bugs/directory-shared-an-era.md)
 - [The steps for a lost site changed payloads, and cancelled orders](bugs/the-drill-changed-payloads-and-cancelled-orders.md)
+- [The survivor of a recovery answered no read](bugs/a-read-outlived-its-era.md)
 - [Tokens after a restore](bugs/tokens-after-a-restore.md)
 - [Two nodes that were replaced at their own addresses left groups beyond recovery](bugs/replaced-in-place-beyond-recovery.md)
 - [Two recoveries from one map give out the same numbers](bugs/second-recovery-from-one-map.md)
 - [Two restores of a backup that was dated ahead shared their tokens](bugs/backup-dated-ahead.md)
 - [Undoing a false alarm dropped what the host had confirmed](bugs/an-undoing-dropped-the-hosts-enqueues.md)
+- [With the host lost too, an undoing applied an aborted operation](bugs/an-undoing-from-one-disk-with-the-host-lost.md)
 - [`backup` failed behind a balancer that spreads connections](bugs/backup-through-a-balancer.md)
 - [`cluster.map` was stale or unused, and a recovery emptied intact groups](bugs/added-nodes-without-a-map.md)
 - [`gap --export` left an earlier export's file, and wrote files that all could read](bugs/gap-export-was-readable-and-left-old-files.md)
 - [`gap` could not export tasks whose events had expired](bugs/gap-could-not-export-tasks-without-events.md)
 - [`gap` exited with 0 and omitted a group that a split had made](bugs/gap-omitted-a-group-that-a-split-had-made.md)
+- [`gap` overlooked locks' capacities and replies that were taken](bugs/gap-overlooked-capacities-and-taken-replies.md)
 - [`import` refused a second owner's blocked tasks](bugs/set-aside-steps-out-of-order.md)
+- [`recover --start-empty` gave a group up whose parent could not be asked](bugs/a-child-began-empty-before-its-parent-was-asked.md)
 - [`recover --yes` needed no consent just after an interrupted recovery of the directory](bugs/consent-skipped-before-the-first-map.md)
 - [`recover` did not find a last copy that was only set aside](bugs/recover-missed-a-copy-that-was-set-aside.md)
 - [`recover` said to cancel finished steps](bugs/recover-said-to-cancel-finished-steps.md)
@@ -389,16 +414,24 @@ Start with [the flush](decisions/flush-and-primary-partition.md), [operation IDs
 - [`status` on a busy host called a healthy cluster down](bugs/status-blamed-the-cluster.md)
 - [`status` promised a spare failure beside a broken link](bugs/status-beside-a-broken-link.md)
 
+### Exactly once
+
+- [A differing repeat passed for the same task if their digests were equal](bugs/repeat-with-the-same-digest.md)
+- [A pack went before a pick that a resend had reopened](bugs/pack-before-a-reopened-pick.md)
+
 ### Feeds and searches
 
+- [A cursor skipped events of a site that was added again](bugs/a-cursor-skipped-a-site-that-was-added-again.md)
 - [A fast clock could still hide expired events from a new reader](bugs/fast-clock-hid-expired-events.md)
 - [A feed by prefix skipped a moved zone's last events before the move](bugs/feed-skipped-events-before-a-lost-split.md)
 - [A follower stayed at a cut-off node](bugs/follower-stayed-at-a-cut-off-node.md)
 - [A reader of hundreds of groups was sent past unread events](bugs/many-groups-over-two-restores.md)
+- [A reader that began after a move missed events that only the new group had](bugs/a-new-reader-missed-what-only-the-child-had.md)
 - [A reader that was away over two restores was told a wrong place](bugs/reader-away-over-two-restores.md)
 - [A search by lock missed blocked tasks](bugs/search-missed-blocked-tasks.md)
 - [A search trusted its node's map](bugs/old-maps-hid-zones.md)
 - [A waiting read from `now` skipped events](bugs/now-was-read-twice.md)
+- [An adoption undid a second owner's events, and their reader was not told](bugs/an-adoption-undid-events-untold.md)
 - [Python's endless feed ended](bugs/python-feed-ended.md)
 - [Searches showed the tasks of a zone that had been given back to a site](bugs/given-back-zone-in-searches.md)
 - [The feed of many zones had silent gaps](bugs/feed-places.md)
@@ -416,14 +449,17 @@ Start with [the flush](decisions/flush-and-primary-partition.md), [operation IDs
 - [A full disk hid that an operation was decided](bugs/full-disk-hid-decisions.md)
 - [A group that fitted only in a small node's reserve stayed a replica short](bugs/replica-that-fits-only-in-the-reserve.md)
 - [A group without a majority pinned its node's log](bugs/waiting-group-pinned-the-log.md)
+- [A keeper that missed a split's maps dropped the zone](bugs/keeper-without-maps-dropped-a-zone.md)
 - [A node did not start on a full disk](bugs/start-on-a-full-disk.md)
 - [A node whose disk was too small gave up too little, too late](bugs/small-disk-gave-up-too-little.md)
 - [A node whose disk was too small hung for good](bugs/small-disk-deadlock.md)
 - [A node with a low disk could not be replaced under load](bugs/low-disk-could-not-be-replaced.md)
+- [A recovery under load waited for room for a copy of each busy group](bugs/recovery-waited-for-room.md)
 - [After an upgrade on tiny full disks, the cluster does not serve](bugs/upgrade-on-a-tiny-full-disk.md)
 - [Bulk updates on full disks stopped the cluster](bugs/updates-used-up-the-reserve.md)
 - [Cancels kept claims off a full disk](bugs/cancels-starved-claims.md)
 - [Cancels used up a full disk's reserve](bugs/cancels-outran-the-merges.md)
+- [Copies for standbys and promotions filled disks](bugs/copies-filled-the-disk.md)
 - [Expired results stayed on a quiet disk](bugs/results-left-on-disk.md)
 - [Lapsed leases used up a small disk's reserve](bugs/requeues-outran-the-merges.md)
 - [Large claims used up a small disk's reserve](bugs/claims-outran-the-merges.md)
@@ -433,6 +469,7 @@ Start with [the flush](decisions/flush-and-primary-partition.md), [operation IDs
 
 - [A bulk release damaged a lock, and a later claim halted every replica](bugs/released-task-left-its-lock-in-a-run.md)
 - [A count from before a tag was forgotten covered new tasks](bugs/arrivals-began-again.md)
+- [A kept place never lapsed for a seldom claim, or beside a busy place](bugs/kept-place-never-lapsed.md)
 - [A purge reset a queue's settings only in the cache](bugs/purge-reset-only-in-the-cache.md)
 - [A queue's oldest wait left out outages and restores](bugs/oldest-wait-left-out-outages.md)
 - [A release behind a recall took a lease that ended later](bugs/release-behind-a-recall.md)
@@ -447,7 +484,11 @@ Start with [the flush](decisions/flush-and-primary-partition.md), [operation IDs
 - [Claims waited for a recall that was not in their way](bugs/claims-waited-for-a-recall-behind-them.md)
 - [Counting a wide wave held up its group](bugs/counting-a-wide-wave.md)
 - [Every rolling upgrade was taken for one over damaged locks](bugs/sound-store-taken-for-damaged.md)
+- [In a quarantine, a wave counted its held tasks as overdue](bugs/wave-overdue-in-a-quarantine.md)
+- [Kept locks stopped claims for good, deadlocked robots and idled pallets](bugs/kept-locks-stop-claims.md)
 - [One group's throw halted all of a node's groups](bugs/one-groups-throw-halted-all.md)
+- [One wide enqueue stopped its node's groups](bugs/wide-enqueue-stops-groups.md)
+- [Remembered steps stopped all forgetting](bugs/remembered-steps-stop-forgetting.md)
 - [Replicas disagreed on the zones that stay out of a new site](bugs/scans-missed-pending-writes.md)
 - [The last node on 0.3.0 gave a pallet to a second robot](bugs/older-minority-answered-from-damaged-locks.md)
 - [`next` kept a lock that a more urgent task needed](bugs/next-read-an-unfilled-ranking.md)
@@ -465,8 +506,10 @@ Start with [the flush](decisions/flush-and-primary-partition.md), [operation IDs
 - [A slip in the heading `after` or `tag` went into the payload](bugs/misspelt-after-and-tag.md)
 - [A step goes ahead if other work has the id of the row that it waits for](bugs/step-bound-to-a-conflicting-row.md)
 - [A stray quote under quoted headings swallowed rows](bugs/import-stray-quote-under-quoted-headings.md)
+- [An import added the steps that wait for a row which it left out](bugs/import-adds-steps-behind-other-work.md)
 - [An import of steps ended in a stack trace](bugs/import-of-steps-crashed.md)
 - [An import over a slow uplink never got a task in](bugs/import-on-a-slow-uplink.md)
+- [An import put a second predecessor into the payload](bugs/import-dropped-a-mapped-afters-twin.md)
 - [An import skipped a batch, and could not be finished](bugs/import-skipped-a-batch.md)
 - [An import succeeded with rows that would never be done](bugs/import-reported-doomed-rows.md)
 - [An import that is suspended, edited and run again](bugs/import-suspended.md)
@@ -492,11 +535,12 @@ Start with [the flush](decisions/flush-and-primary-partition.md), [operation IDs
 - [A deferral changed the order of a session's writes](bugs/deferral-reorders-a-session.md)
 - [A deferred holder loses its lease](bugs/deferred-holder-loses-its-lease.md)
 - [A flush lost seven seconds, and a copy outlived its 504](bugs/late-word-hid-an-outage-from-copies.md)
-- [A holder loses its task at another site's node that has long been cut off](bugs/holder-at-another-sites-cut-off-node.md)
 - [A holder lost its task at a node that had long been cut off](bugs/long-silent-node-ceased-to-count.md)
+- [A holder lost its task at another site's node that had long been cut off](bugs/holder-at-another-sites-cut-off-node.md)
 - [A holder that a full disk refused lost its task](bugs/refused-holder-loses-its-lease.md)
 - [A lease ended in an outage, without its grace](bugs/lease-ends-in-an-outage.md)
 - [A line end behind a waiting claim held up all requeues](bugs/line-end-held-requeues.md)
+- [A lost history's grace held a recovered group's leases](bugs/a-grace-outlived-its-era.md)
 - [A million delays seemed to end late](bugs/delays-that-seemed-late.md)
 - [A move made other zones' requeues 15 s late](bugs/former-neighbour-taken-for-silent.md)
 - [A node that woke to a long backlog applied requests that had been given up](bugs/backlog-after-a-pause.md)
@@ -519,6 +563,7 @@ Start with [the flush](decisions/flush-and-primary-partition.md), [operation IDs
 - [An opening that was given up within 100 ms ended the next session](bugs/opening-given-up-within-100-ms.md)
 - [An opening that was held up between two nodes ended a newer session](bugs/opening-held-on-a-relay-link.md)
 - [Connections that sent nothing stopped all requeues](bugs/silent-strangers-held-requeues.md)
+- [Events were dated before their requests were sent](bugs/events-dated-before-their-requests.md)
 - [Finished ids outlast downtime](bugs/finished-ids-outlast-downtime.md)
 - [Idle groups wrote each second](bugs/idle-groups-wrote-each-second.md)
 - [One completion that a low disk refused stopped its group's requeues](bugs/refused-complete-held-requeues.md)
@@ -573,6 +618,7 @@ Start with [the flush](decisions/flush-and-primary-partition.md), [operation IDs
 - [A wrong data path after an upgrade founded an empty cluster](bugs/wrong-path-after-an-upgrade.md)
 - [A wrong data path could displace groups that it had never heard of](bugs/admitted-by-too-few-groups.md)
 - [Damage that RocksDB's own check does not find](bugs/damage-that-rocksdb-does-not-check.md)
+- [Images undid confirmed work though the third node was up](bugs/images-that-the-third-node-did-not-expose.md)
 - [Old data directories that still passed for current](bugs/old-disks-that-still-passed.md)
 - [RocksDB's own faults were taken for damage](bugs/fault-taken-for-damage.md)
 - [Seeds in which a group waits after many wrong data paths](bugs/seeds-on-many-wrong-paths.md)
@@ -582,9 +628,13 @@ Start with [the flush](decisions/flush-and-primary-partition.md), [operation IDs
 ### Overload and memory
 
 - [A burst of batches held up every other client of the node](bugs/burst-of-batches.md)
+- [A burst of enqueues jammed a group on thin links for good](bugs/burst-jammed-thin-links.md)
 - [A flood of batches starved the other clients of its zone](bugs/flood-starved-its-own-zone.md)
+- [A flood of waiting claims left a large table in each group](bugs/floods-left-their-tables-behind.md)
 - [A repeated id hurries merges](bugs/repeated-id-hurries-merges.md)
+- [All enqueues without a session shared one lane](bugs/sessionless-calls-shared-a-lane.md)
 - [Claims that waited at one node filled the heaps of the others](bugs/waiting-claims-filled-other-heaps.md)
+- [Devices of the HTTP recipe kept a storm of handshakes going](bugs/recipe-kept-a-storm-of-handshakes-going.md)
 - [Entries that fill the heap](bugs/entries-that-fill-the-heap.md)
 - [Memory that no share counted](bugs/uncounted-memory.md)
 - [One zone or stopped group used up what all share](bugs/budgets-that-zones-share.md)
@@ -614,6 +664,10 @@ Start with [the flush](decisions/flush-and-primary-partition.md), [operation IDs
 - [One slow replica stopped the others](bugs/slow-replica-stopped-the-others.md)
 - [Saturated nodes are taken for silent, and refuse late](bugs/saturated-nodes.md)
 - [Snapshots that the log's trimming spoiled](bugs/spoiled-snapshots.md)
+
+### Testing
+
+- [A test of the gap relied on a time that errs early](bugs/gap-test-relied-on-an-early-time.md)
 
 ### The API
 
@@ -679,6 +733,7 @@ Start with [the flush](decisions/flush-and-primary-partition.md), [operation IDs
 - [Python released a task that had changed since its read](bugs/python-released-a-changed-task.md)
 - [The Python client followed the map into another cluster](bugs/python-follows-the-map-elsewhere.md)
 - [The Python client hung although nodes served](bugs/python-loses-the-nodes.md)
+- [The Python client never resumed a TLS session](bugs/python-resumed-no-tls-session.md)
 - [The Python client stayed on a useless connection](bugs/python-sticks-to-a-connection.md)
 - [The Python example robot repeated a task](bugs/python-robot-repeats-a-task.md)
 - [With TLS, a child of `fork` can hang in its first call](bugs/fork-during-a-handshake.md)
@@ -687,6 +742,7 @@ Start with [the flush](decisions/flush-and-primary-partition.md), [operation IDs
 
 - [A client went back to a promoted site's old side](bugs/client-went-back-to-the-old-side.md)
 - [Clients never followed their site, in five ways](bugs/clients-never-followed-their-site.md)
+- [Clients never learned the new nodes of their own site](bugs/clients-stayed-at-the-host.md)
 - [Python goes back to a promoted site's old nodes if they run 0.5.0](bugs/python-goes-back-to-old-nodes-of-the-last-release.md)
 
 ### The dashboard and alerts
@@ -696,6 +752,7 @@ Start with [the flush](decisions/flush-and-primary-partition.md), [operation IDs
 - [A live button slid under the finger when a list's last row left](bugs/last-row-leaves.md)
 - [A recall's dialog said "up to 1 other task", and 3,001 were cancelled](bugs/recall-exceeded-its-bound.md)
 - [Alerts that stayed silent](bugs/silent-alerts.md)
+- [Alerts went by a site's own nodes, wherever it served](bugs/alerts-went-by-a-sites-own-nodes.md)
 - [One old map silenced the alert for stuck moves](bugs/stuck-moves-beside-an-old-map.md)
 - [The dashboard and the alert ignored broken links](bugs/dashboard-and-alert-beside-a-broken-link.md)
 - [The dashboard denied a release that had happened](bugs/browser-repeats-a-release.md)
@@ -703,6 +760,7 @@ Start with [the flush](decisions/flush-and-primary-partition.md), [operation IDs
 - [The dashboard left out dependants, and called a growing queue falling](bugs/dashboard-misleading-words.md)
 - [The dashboard recalled and redrove tasks that it had not counted](bugs/bulk-action-covered-newcomers.md)
 - [The dashboard said that a task had left the list, when its group had not answered](bugs/dashboard-task-of-a-silent-group.md)
+- [The dashboard said that work stops which starts](bugs/dashboard-said-that-work-stops-which-starts.md)
 - [Two slow surveys seemed to hold up a node's own report](bugs/two-slow-surveys.md)
 
 ### Tokens and certificates
@@ -746,6 +804,10 @@ Start with [the flush](decisions/flush-and-primary-partition.md), [operation IDs
 - [`revoke --name` left one of the name's tokens working](bugs/revocation-by-name-misses-a-token.md)
 - [`revoke` said nothing of the nodes that had missed it](bugs/revoke-beside-a-stopped-node.md)
 
+### Tools
+
+- [The manual promised more than was measured](bugs/the-manual-promised-too-much.md)
+
 ### Workers
 
 - [A Python Worker with a timeout never opened its session](bugs/worker-never-opened.md)
@@ -760,10 +822,12 @@ Start with [the flush](decisions/flush-and-primary-partition.md), [operation IDs
 - [A busy Worker still held a recovered task unawares](bugs/busy-worker-held-a-task-unawares.md)
 - [A child that ran its own Worker shed its parent's mark](bugs/a-childs-worker-shed-its-mark.md)
 - [A connected Worker drove through a quarantine](bugs/worker-drove-through-a-quarantine.md)
+- [A forked child of the example robot ignored `terminate()`](bugs/example-robots-children-ignored-sigterm.md)
 - [A handler that was cancelled by other code ran without limit](bugs/stop-that-nobody-ordered.md)
 - [A handler's thread drove on beside the task's next run](bugs/ended-run-passed-its-checks.md)
 - [A killed Worker whose handler had a process pool still took a task](bugs/dead-workers-child-took-a-task.md)
 - [A long exception stalled a Worker on a full disk](bugs/long-reason-stalled-a-worker.md)
+- [A restarted Worker did not wait for a command under `su` or `sudo`](bugs/successor-beside-a-command-under-su.md)
 - [A restarted Worker drove beside its predecessor's child](bugs/successor-beside-a-child.md)
 - [A stop suspended a Worker's renewals and reports](bugs/stop-suspended-renewals.md)
 - [A stopped worker ended its successor, or waited for itself](bugs/stopped-worker-went-on.md)
@@ -774,8 +838,10 @@ Start with [the flush](decisions/flush-and-primary-partition.md), [operation IDs
 - [A worker reported no completion while claims were rationed](bugs/completion-waited-for-its-claim.md)
 - [A worker took a cut list of its tasks for the whole](bugs/cut-list-taken-for-whole.md)
 - [A worker's read of its tasks held up its renewals](bugs/read-held-up-renewals.md)
+- [After a recovery, a Worker did a finished task again as if it were new](bugs/worker-redid-a-task-after-a-kept-renewal.md)
 - [After a recovery, a worker held a task unawares](bugs/worker-held-a-task-unawares.md)
 - [After a restore, a worker ran a finished task as a new one](bugs/restored-task-ran-as-new.md)
+- [After a restore, an older Worker moved beside a spare that was cut off](bugs/older-worker-beside-a-hidden-spare.md)
 - [An asyncio handler was cancelled inside its own stop](bugs/handler-cancelled-by-its-own-stop.md)
 - [In a child of `fork`, `job.check()` passed for a task that another robot held](bugs/job-in-a-forked-child.md)
 - [In a restored cluster, generations fell at a new site](bugs/generations-fell-at-a-new-site.md)
