@@ -2,6 +2,7 @@
 
 import contextlib
 import socket
+import threading
 import time
 import unittest.mock
 
@@ -67,6 +68,27 @@ class LatenessTest(ScriptedTest):
             eventually(lambda: len(nodes._idle.get()) == 2)
 
         self.assertEqual(self.script.connections, dialled)
+
+    def test_behind_a_balancer_the_next_call_takes_the_winners_connection(self) -> None:
+        self.enterContext(unittest.mock.patch("viewq.exchange._PROMPT_DIALS", 1))
+        self.enterContext(unittest.mock.patch("viewq.nodes._REDIAL_AFTER_S", 3_600))
+        client = self.enterContext(viewq.Client(self.nodes[0], discover=False, timeout_s=20))
+        nodes, decided = client._transport._nodes, threading.Event()
+        page: dict[str, object] = {"queues": []}
+        for ping in [Attempt(nodes, nodes.places()[0], PING) for _ in range(2)]:
+            ping.start(lambda _: None)
+        eventually(lambda: len(nodes._idle.get()) == 2)
+        copies = self.play(Step(body=page, stall=(0, decided.wait)), Step(body=page))
+        client.zone("z").queues()
+        winner = copies[1].client_port
+        decided.set()
+        eventually(lambda: len(nodes._idle.get()) == 2)
+
+        self.enterContext(unittest.mock.patch.object(nodes, "hedge_delay_s", lambda: 30))
+        seen = self.play(Step(body=page))
+        client.zone("z").queues()
+
+        self.assertEqual([each.client_port for each in seen], [winner])
 
     def test_answers_that_are_always_late_cost_only_the_first_calls_dials(self) -> None:
         zone = self.connect(timeout_s=20)

@@ -54,6 +54,7 @@ class Attempt:
         self.answer: Answer | None = None
         self.failure: Exception | None = None
         self.dialled_instead: Attempt | None = None  # A later copy, since this one was late.
+        self.has_lost = False  # Another copy's answer has decided the call.
         self._nodes = nodes
         self._message = message
         self._cluster_id = nodes.cluster_expected_at(place.address)
@@ -149,7 +150,7 @@ class Attempt:
             if self.answer and self.dialled_instead and self.dialled_instead.is_connected:
                 self._nodes.note_vain_dial()
             if is_sound and connection.sock is not None:
-                self._nodes.give_back(connection)
+                self._nodes.give_back(connection, has_lost=self.has_lost)
             else:
                 connection.close()
             ended(self)

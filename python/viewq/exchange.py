@@ -349,7 +349,9 @@ class Exchange:
         request = self._request
         is_harmless = request.operation_id or request.body is None
         if is_harmless and not request.wait_ms and winner.progress.moved_bytes <= BLOCK_BYTES:
-            self._copies = [copy for copy in self._copies if not copy.is_connected]
+            for copy in self._copies:
+                copy.has_lost = copy.is_connected
+            self._copies = [copy for copy in self._copies if not copy.has_lost]
 
     def _calls_for_another_copy(self, attempt: Attempt, answer: Answer) -> bool:
         if (

@@ -206,9 +206,10 @@ class Nodes:
         self._prepare_spares()
         return Connection(self._host(place.address), place.ip, self._tls)
 
-    def give_back(self, connection: Connection) -> None:
+    def give_back(self, connection: Connection, *, has_lost: bool = False) -> None:
+        """Behind a balancer, one whose copy has lost may lead to a slow node, so it comes last."""
         idle = self._idle.get()
-        idle.insert(0, connection)
+        idle.insert(len(idle) if has_lost else 0, connection)
         _close_beyond(idle, self._max_idle)
 
     def redial(self, place: Place) -> None:
