@@ -104,6 +104,17 @@ class LatenessTest(ScriptedTest):
 
         self.assertEqual(len(self.script.connections) - dialled, 3)
 
+    def test_known_issue_after_a_vain_dial_a_dead_connection_passes_for_a_busy_node(self) -> None:
+        client = self.enterContext(viewq.Client(self.nodes[0], discover=False, timeout_s=0.6))
+        nodes = client._transport._nodes
+        Attempt(nodes, nodes.places()[0], PING).start(lambda _: None)
+        eventually(lambda: nodes._idle.get())
+        nodes.note_vain_dial()
+        self.play(SILENT, Step(body={"queues": []}))
+
+        with self.assertRaises(viewq.NoAnswerError):
+            client.zone("z").queues()
+
     def test_a_client_that_turns_from_a_node_is_not_drawn_back_by_its_connection(self) -> None:
         client = self.enterContext(viewq.Client(self.nodes, discover=False, timeout_s=20))
         self.enterContext(unittest.mock.patch("viewq.nodes.Nodes.hedge_delay_s", lambda _: 30))
