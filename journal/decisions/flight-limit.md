@@ -18,7 +18,7 @@ Each has a good reason, since delay need not come from a queue. None yielded whe
 
 ## Design
 
-What was in flight as a message left has landed by the time that it does. That is a pace, and `FlightLimit` allows half a second's worth of it. A landing later than 2 s lowers the limit to that, and any other can raise it.
+What was in flight as a message left has landed by the time that it does. That is a pace, and `FlightLimit` allows half a second's worth of it. A landing later than 2 s, or 3.25 s on a path that is slow without any queue, lowers the limit to that, and any other can raise it.
 So nothing has to tell an outage from a queue: after an outage the next prompt landing opens the limit a hundredfold. While it is in use and nothing is late, it also grows by a quarter in each round trip, which finds out whether the delay is a slow disk's.
 
 Without a recent pace, 128 KiB may go, or about 1,300 claims. Large writes and batches have a limit of their own, which rests at twice that, so that they still delay no small request.
@@ -40,7 +40,7 @@ Seed 4461000331 fails again with the new timing. No operation is undecided: one 
 ## Cost
 
 - After five quiet seconds, a burst of over 128 KiB takes one more round trip.
-- If every message takes over 2 s for another reason than a queue, as behind a majority of disks that sync for a second, a replica has only about 1 KiB in flight until one lands sooner.
+- If messages take over 3.25 s for another reason than a queue, a replica has only about 1 KiB in flight until they land sooner. At first that began at 2 s, which [starved devices behind slow disks](../bugs/flight-limit-starved-slow-disks.md).
 - What is in flight when links suddenly narrow is still sent, even if it has expired. That happens once.
 
 ## Checks that changed

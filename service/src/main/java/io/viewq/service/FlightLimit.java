@@ -8,10 +8,22 @@ package io.viewq.service;
  * a queue. This limit is above them all. It goes by the pace that each landing shows: what was in
  * flight as the message left has landed in the time that it took. So an outage lowers it for one
  * round trip only.
+ *
+ * <p>Slow disks delay every message, however few are sent, and a lower limit would only starve the
+ * callers. So where even a message with little ahead of it is slow, all may take nearly as long as
+ * their deadlines allow.
  */
 final class FlightLimit {
   /** A message that takes half of a call's time is late. */
   static final long LATE_MILLIS = 2_000;
+
+  /** If a sync takes this long, a message that waits for two can be late without any queue. */
+  private static final long SLOW_PATH_MILLIS = 750;
+
+  private static final long LATE_ON_A_SLOW_PATH_MILLIS = 3_250;
+
+  /** So much in flight makes no queue on any link that can serve. */
+  private static final int SLIGHT_WEIGHT = 4 << 10;
 
   /** The limit is what lands in this time, if that is known. */
   private static final long AIM_MILLIS = 500;
@@ -30,6 +42,9 @@ final class FlightLimit {
   private long inFlight;
   private int messages;
   private long lastExpiryMillis;
+
+  /** The quickest delay since the last message that had little ahead of it. */
+  private long unqueuedMillis;
 
   /** Takes the limit for as long as no landing has shown a pace. */
   FlightLimit(long restingWeight) {
@@ -72,11 +87,16 @@ final class FlightLimit {
   void observe(int weight, long sentBehind, long delayMillis, long nowMillis) {
     forgetOldPace(nowMillis);
     long fits = sentBehind * AIM_MILLIS / Math.max(1, delayMillis);
-    if (delayMillis > LATE_MILLIS) {
+    unqueuedMillis =
+        sentBehind - weight < SLIGHT_WEIGHT ? delayMillis : Math.min(unqueuedMillis, delayMillis);
+    boolean isPathSlow = unqueuedMillis > SLOW_PATH_MILLIS;
+    if (delayMillis > (isPathSlow ? LATE_ON_A_SLOW_PATH_MILLIS : LATE_MILLIS)) {
       limit = Math.clamp(fits, LEAST_WEIGHT, limit);
     } else if (fits >= limit || 2 * sentBehind >= limit) {
       // Behind a slow disk, more in flight lands just as soon. Only trying shows that.
-      limit = Math.max(fits, limit + weight / 4);
+      // Where round trips take seconds, a quarter more in each would take a minute to recover.
+      boolean mayDouble = isPathSlow && limit < restingWeight / 2;
+      limit = Math.max(fits, limit + (mayDouble ? weight : weight / 4));
       trustedUntilMillis = nowMillis + MEMORY_MILLIS;
     }
   }

@@ -36,6 +36,21 @@ final class FlightLimitTest {
   }
 
   @Test
+  void disksThatMakeEveryMessageLateDoNotCloseIt() {
+    run(20_000, /* roundTripMillis= */ 2_600, /* millisEach= */ 1);
+
+    assertThat(flights).hasSizeGreaterThanOrEqualTo(RESTING_MESSAGES);
+  }
+
+  @Test
+  void ifDisksSlowDownSoUnderLoadItSoonOpensAgain() {
+    run(1_000, /* roundTripMillis= */ 100, /* millisEach= */ 1);
+    run(30_000, /* roundTripMillis= */ 2_600, /* millisEach= */ 1);
+
+    assertThat(flights).hasSizeGreaterThanOrEqualTo(RESTING_MESSAGES / 2);
+  }
+
+  @Test
   void aPaceThatIsLongPastLetsNoLargerBurstOut() {
     run(1_000, /* roundTripMillis= */ 1, /* millisEach= */ 1);
     assertThat(flights).hasSizeGreaterThan(2 * RESTING_MESSAGES);
