@@ -13,6 +13,7 @@ They found out by filling the disk, and most then began again. Models that teste
 |---|---|---|
 | A recovery | Half of the reserve | No task of that group can be worked off until it serves |
 | A split, or a promotion's fork | 8 MiB short of a low disk | As before. A promoted site is its host's own |
+| A [decided split](../bugs/split-waited-for-room-for-ever.md), after a minute | Half of the reserve | It cannot be called off, and its parent waits |
 | A standby | Half as much again as a low disk has, or 1 GiB more | The host's own groups need room to grow |
 
 A more urgent copy ignores the reservations of less urgent ones, since a snapshot can take hours to cross an uplink. No reservation counts against enqueues: that would let a standby cost its host one.

@@ -423,6 +423,7 @@ public final class RunningCopies {
             childRows,
             () -> {
               start(child, completeAtMillis);
+              prepareForks(); // The first entries that it pulls may hold a split of its own.
               work.follow(map, copies.values());
             });
   }

@@ -42,6 +42,9 @@ final class Splitter {
   /** They take two minutes, in which a disk that is full only for a moment has room again. */
   private static final int MOST_FAILED_COPIES = 3;
 
+  /** They take a minute, in which a majority with room has the child serve without this node. */
+  private static final int FAILED_COPIES_BEFORE_RESERVE = 2;
+
   private final HostContext node;
   private final RunningReplicas running;
   private final Set<Integer> writingBack = new HashSet<>();
@@ -98,7 +101,7 @@ final class Splitter {
           node.storage().forks().discard(split.parent(), split.child());
         }
       } else if (parent.replica().peek().logEnd().isPresent()
-          && node.storage().forks().prepare(split.parent(), split.child())
+          && node.storage().forks().prepare(split.parent(), split.child(), purposeOf(map, split))
           && parent.status().ready()
           && parent.forgottenSplitIn(map).isEmpty() // That one must come back first.
           && writingBack.add(split.child())) {
@@ -106,6 +109,19 @@ final class Splitter {
       }
       callOffIfWithoutRoom(split);
     }
+  }
+
+  /**
+   * A split that is decided cannot be called off, and its parent waits for the fork. So none of its
+   * tasks could be worked off to make room for a copy that a restart has lost.
+   */
+  private Purpose purposeOf(Topology map, GroupSplit split) {
+    return split.isDecided()
+            && !hasServed(map, split.child())
+            && node.storage().forks().failedCopies(split.parent(), split.child())
+                >= FAILED_COPIES_BEFORE_RESERVE
+        ? Purpose.RECOVERY
+        : Purpose.SPLIT;
   }
 
   /** The other replicas' copies would keep their space for as long as the split waits. */
@@ -249,9 +265,12 @@ final class Splitter {
           .map(it -> new ForkGate.Due(it, Purpose.SPLIT, ForkGate.Until.LEVEL));
     }
     boolean isAnothers = isAnothersNumber(map, parent, child);
+    Purpose purpose = map.splitOf(child).map(it -> purposeOf(map, it)).orElse(Purpose.SPLIT);
+    // Within the reserve, the store would make the parent's writes wait for a waiver.
+    ForkGate.Until until = purpose == Purpose.SPLIT ? ForkGate.Until.BEGUN : ForkGate.Until.LEVEL;
     return Optional.of(isAnothers ? ForgottenForks.spareNumberFor(child) : child)
         .filter(it -> (isAnothers || !hasServed(map, child)) && isVacant(it))
-        .map(it -> new ForkGate.Due(it, Purpose.SPLIT, ForkGate.Until.BEGUN));
+        .map(it -> new ForkGate.Due(it, purpose, until));
   }
 
   /** Returns where a fork goes that only the child's own rows can excuse. */

@@ -73,6 +73,7 @@ public final class Node {
 
   boolean mayFailToApply;
   private boolean hasRoomForCopies = true;
+  boolean hasReserveForCopies;
   private int copyDelayMillis;
   private final NodeId id;
 
@@ -257,6 +258,12 @@ public final class Node {
   /** Sets whether there is room to begin a copy for a split. */
   public void allowCopies(boolean isAllowed) {
     hasRoomForCopies = isAllowed;
+  }
+
+  /** Has such a copy fit only if it may take a part of the reserve. */
+  public void allowCopiesOnlyInReserve() {
+    hasRoomForCopies = false;
+    hasReserveForCopies = true;
   }
 
   /** Sets what the node is told of its disk's room, and of the size of each of its groups. */

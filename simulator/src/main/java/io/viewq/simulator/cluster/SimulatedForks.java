@@ -33,7 +33,8 @@ final class SimulatedForks implements Forks {
   @Override
   public boolean prepare(int parent, int child, CopyRoom.Purpose purpose) {
     long nowMillis = node.world.scheduler().nowMillis();
-    if (!node.hasRoomForCopies() && !hasCopyFor(child)) {
+    boolean fitsInReserve = purpose == CopyRoom.Purpose.RECOVERY && node.hasReserveForCopies;
+    if (!node.hasRoomForCopies() && !fitsInReserve && !hasCopyFor(child)) {
       failingSinceMillis.putIfAbsent(child, nowMillis);
       return false;
     }

@@ -1,6 +1,7 @@
 package io.viewq.simulator.script;
 
 import static io.viewq.simulator.script.Scenario.A;
+import static io.viewq.simulator.script.Scenario.B;
 import static io.viewq.simulator.script.Scenario.C;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -25,6 +26,24 @@ final class SplitWithoutRoomScenariosTest extends SplitStory {
     story.runUntil("the child serves", () -> story.sites().map().showsFounded(CHILD));
     awaitWhole();
     assertThat(forkers()).hasSameElementsAs(REPLICAS);
+  }
+
+  @Test
+  void aDecidedSplitWhoseCopiesWereLostTakesThemFromTheReserve() {
+    story.node(C).allowCopies(true);
+    splitUpTo(Step.DECIDED);
+    story.crash(A, B, C);
+    REPLICAS.forEach(node -> story.node(node).allowCopiesOnlyInReserve());
+    story.start(A, B, C);
+
+    story.runFor(ofSeconds(50));
+    assertThat(forkers()).as("while a majority with room might yet turn up").isEmpty();
+    story.runFor(ofSeconds(20));
+    assertThat(story.sites().map().showsFounded(CHILD)).isTrue();
+
+    awaitWhole();
+    story.await(robot.claim(A));
+    assertThat(lastWriter()).isEqualTo(CHILD);
   }
 
   @Test

@@ -64,7 +64,7 @@ final class StandbyScenariosTest {
   private final Scenario story =
       Scenario.founded(
           new Setup(3, 1, Tuning.DEFAULT, LOG, 600_000, 1 << 20, 1_000, 200, 500)
-              .with(new Sites(List.of("east", "west", "north"), 1, "spare", 1)));
+              .with(new Sites(List.of("east", "west", "north"), 1, "spare", 2)));
   private final StandbyWatch standby = story.cluster().standbys();
   private final Random random = new Random(1);
   private final String session = openSession("first");
@@ -251,6 +251,21 @@ final class StandbyScenariosTest {
     assertThat(HOST).allMatch(node -> standby.isCurrent(node, CHILD));
     assertThat(snapshotsOf(CHILD)).isEmpty();
     assertThat(snapshotsOf(GROUP)).hasSize(HOST.size());
+  }
+
+  @Test
+  void aChildsOwnSplitInTheGapIsRepeatedOnItsCopy() {
+    addStandby(10);
+    cutTheUplink();
+    order(new MapChange.MoveZones(List.of("east-dock", "east-yard"), ""));
+    story.runUntil("the child serves", () -> story.sites().map().showsFounded(CHILD));
+    story.runUntil("the split is over", () -> story.sites().map().splitsUnderWay().isEmpty());
+    order(new MapChange.MoveZones(List.of("east-dock"), ""));
+    story.runUntil("its child serves", () -> story.sites().map().showsFounded(CHILD + 1));
+
+    story.finish();
+    assertThat(HOST).allMatch(node -> standby.isCurrent(node, CHILD + 1));
+    assertThat(snapshotsOf(CHILD + 1)).isEmpty();
   }
 
   @Test
