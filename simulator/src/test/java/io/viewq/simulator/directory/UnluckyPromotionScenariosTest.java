@@ -148,6 +148,38 @@ final class UnluckyPromotionScenariosTest {
         .hasMessageContaining("a task that the standby had is missing");
   }
 
+  @Test
+  @KnownIssue("a view that needs a replica which answers and takes no entries is never replaced")
+  void aKeeperThatWaitsForRoomKeepsAnotherFromReturning() {
+    List<Node> keepers = story.machinesAt(HOST);
+    Node full = keepers.getLast();
+    full.allowCopies(false);
+    machines.cutOff(keepers);
+    assertThat(operator.move(ZONE, "") && operator.awaitSettled(60_000)).isTrue();
+    old.forEach(Node::crash);
+    machines.reunite();
+    machines.runFor(5_000);
+    var _ = story.promote(HOST).orElseThrow();
+    machines.await(
+        "the parent is recovered",
+        60_000,
+        () -> operator.recoverGroup(group) && waitingFor(full).startsWith("room on"));
+    machines.await("the other two serve", 60_000, () -> readyReplicas() == 2);
+
+    Node absent = keepers.getFirst();
+    absent.crash();
+    machines.runFor(12_000);
+    absent.start();
+    machines.runFor(15_000);
+
+    assertThat(readyReplicas()).isZero();
+    assertThat(waitingFor(absent)).isEqualTo("a view that includes it");
+  }
+
+  private long readyReplicas() {
+    return operator.replicasOf(group).stream().filter(it -> it.status().ready()).count();
+  }
+
   private String waitingFor(Node node) {
     HostedGroup replica = node.running().orElseThrow().host().group(group);
     return replica == null ? "" : replica.status().waitingFor();
