@@ -64,6 +64,26 @@ class LostHostTest extends InProcessClusterScenario {
   }
 
   @Test
+  void aHostThatHadTheDirectoryIsToldToRecoverThatFirst() throws Exception {
+    serve(2, "--replicas=1", "--groups=1", "--site-groups=1", "--sites=hq,wh01");
+    cluster.enqueue("wh01-a");
+    addStandby();
+    cluster.crash(2);
+    succeed(cluster.viewq("standby promote wh01 --yes"));
+    cluster.start(2);
+    await(() -> !cluster.get(2, "/v1/node/report").path("copies").isEmpty());
+    cluster.crash(1);
+    cluster.install(1, cluster.files());
+    cluster.start(1);
+
+    await(() -> cluster.viewq("recover --yes").err().contains("first run 'viewq cluster recover'"));
+
+    succeed(cluster.viewq("cluster recover"));
+    succeed(cluster.viewq("standby promote wh01 --to=wh01 --yes"));
+    assertThat(cluster.readyIn("wh01-a", 2)).isOne();
+  }
+
+  @Test
   void aSiteThatHasLostSomeGroupsIsPromotedOnceItsOtherNodesAreStopped() throws Exception {
     serve(4, "--replicas=1", "--groups=1", "--site-groups=2", "--sites=-,hq,wh01,wh01");
     List<String> zones = List.of("wh01-a", "wh01-b", "wh01-c", "wh01-d");

@@ -42,8 +42,14 @@ record CopiesElsewhere(RecoveryPlan plan) {
       if (!emptied.isEmpty() && Fences.keepsOldData(map, site.name())) {
         throw new CommandException(
             ExitCode.REFUSED,
-            "%s would begin empty, though the nodes of %s may have the tasks from before %s was promoted, so nothing was changed. Start those, and go on from them with 'viewq standby promote %3$s --to %2$s'. Only if they are lost too, give them up with 'viewq standby remove %3$s --force'"
-                .formatted(plan.describe(emptied), hostOf(site), site.name()));
+            "%s would begin empty, though the nodes of %s may have the tasks from before %s was promoted, so nothing was changed. Start those, and go on from them with 'viewq standby promote %3$s --to %2$s'. Only if they are lost too, give them up with 'viewq standby remove %3$s --force'%4$s"
+                .formatted(
+                    plan.describe(emptied),
+                    hostOf(site),
+                    site.name(),
+                    plan.health().directory().serves()
+                        ? ""
+                        : ". Both need the directory, so first run 'viewq cluster recover'"));
       }
     }
   }

@@ -113,7 +113,9 @@ final class Keepers {
 
   /**
    * Whether the copy has what that keeper has of the group. One that is silent may have all that
-   * the site had when it last answered, or at {@code sinceMillis} if that is later.
+   * the site had when it last answered, or at {@code sinceMillis} if that is later. One that shows
+   * no copy may have all that the site had at {@code sinceMillis}: it may be on a wrong data path,
+   * or installing a snapshot.
    */
   boolean isLevelWith(NodeId node, int group, Copy own, long sinceMillis) {
     long ownAtMillis = own.completeAtMillis().orElse(Long.MIN_VALUE);
@@ -121,8 +123,11 @@ final class Keepers {
     if (other.standing == null || clock.monotonicMillis() - other.toldAtMillis > LEVEL_MILLIS) {
       return ownAtMillis >= Math.max(sinceMillis, other.answeredAtMillis);
     }
-    return copyOf(node, other, group)
-        .filter(it -> it.held().end().isAfter(own.end()))
+    Optional<Neighbour> copy = copyOf(node, other, group);
+    if (copy.isEmpty()) {
+      return ownAtMillis >= sinceMillis;
+    }
+    return copy.filter(it -> it.held().end().isAfter(own.end()))
         .map(it -> isAsRecentAs(it, ownAtMillis) && wasLatelyNoFurther(other, group, own.end()))
         .orElse(true);
   }

@@ -112,6 +112,38 @@ final class CustodyScenariosTest {
   }
 
   @Test
+  void aKeeperOnAWrongDataPathStillWaitsForAStaleHeir() {
+    story.addStandby(2);
+    copyAll();
+    machines.runFor(15_000);
+    Node stale = machine(standby().nodes().getFirst());
+    Node good = machine(standby().nodes().getLast());
+    stale.crash();
+    Enqueued late = awaitEnqueue();
+    machines.runFor(15_000);
+    home.forEach(Node::wipe);
+    good.crash();
+    stale.start();
+    order(new MapChange.AddStandby(SITE, HOST, /* mbit= */ 10, /* replicas= */ 1));
+
+    // A group that admitted the empty disk would have the real one set aside.
+    Node third =
+        host.stream().filter(it -> !List.of(stale, good).contains(it)).findFirst().orElseThrow();
+    third.crash();
+    good.switchPath();
+    good.start();
+    machines.runFor(10_000);
+
+    assertThat(standby().former()).containsExactly(good.name());
+    good.switchPath();
+    good.start();
+    machines.await("it lets go", PATIENCE_MILLIS, () -> standby().former().isEmpty());
+    third.start();
+    story.recover(story.promote(HOST).orElseThrow());
+    story.require(late, /* isServed= */ true, "a task that the standby had is missing");
+  }
+
+  @Test
   void aKeeperThatWasAwayThroughARecoverySetsAsideWhatThatHasLost() {
     story.addStandby(1);
     copyAll();
