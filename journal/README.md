@@ -260,6 +260,7 @@ Start with [the flush](decisions/flush-and-primary-partition.md), [operation IDs
 - [A forgotten split's child ran as another group](bugs/forgotten-child-under-a-new-number.md)
 - [A group was founded again, empty](bugs/founding-that-never-reached-the-directory.md)
 - [A guest's own backup could not be restored](bugs/a-guests-own-backup-could-not-be-restored.md)
+- [A keeper on a wrong data path passed for empty](bugs/a-keeper-on-a-wrong-path-passed-for-empty.md)
 - [A keeper said that it was filled, and lacked the latest work](bugs/heir-was-filled-too-soon.md)
 - [A keeper set the same group aside without end](bugs/keeper-set-a-copy-aside-without-end.md)
 - [A keeper that left during a switch deleted the only copies](bugs/keeper-leaving-in-a-switch.md)
@@ -292,6 +293,7 @@ Start with [the flush](decisions/flush-and-primary-partition.md), [operation IDs
 - [A recovery started groups empty without saying so](bugs/recovery-started-groups-empty.md)
 - [A recovery waited for ever on a low disk](bugs/recovery-waited-for-ever-on-a-low-disk.md)
 - [A recovery's plan left out the nodes that a group was moving to](bugs/recovery-left-out-a-moves-targets.md)
+- [A refusal named ways that needed the lost directory](bugs/a-refusal-named-ways-that-needed-the-lost-directory.md)
 - [A repeated `recover` gave up a moved zone whose last copy was being made](bugs/recover-missed-a-copy-under-way.md)
 - [A repeated undoing gave up confirmed work, on either side](bugs/a-repeated-undoing-gave-up-work.md)
 - [A reply that was taken in a promotion's gap is made again](bugs/a-reply-taken-in-the-gap-is-made-again.md)
@@ -329,6 +331,7 @@ Start with [the flush](decisions/flush-and-primary-partition.md), [operation IDs
 - [Restoring a lost host took its guest back to the backup](bugs/restoring-a-host-took-its-guest-back.md)
 - [Set-aside files lacked a queue's pause and a task's delay, and offered replies](bugs/set-aside-files-lacked-a-pause.md)
 - [The directory could have two histories in one era](bugs/directory-shared-an-era.md)
+- [The drill repeated a task that was sent again in the middle of it, and a reply](bugs/drill-repeated-a-resent-id-and-a-reply.md)
 - [The steps for a lost site changed payloads, and cancelled orders](bugs/the-drill-changed-payloads-and-cancelled-orders.md)
 - [The survivor of a recovery answered no read](bugs/a-read-outlived-its-era.md)
 - [Tokens after a restore](bugs/tokens-after-a-restore.md)
@@ -449,12 +452,15 @@ Start with [the flush](decisions/flush-and-primary-partition.md), [operation IDs
 - [A full disk hid that an operation was decided](bugs/full-disk-hid-decisions.md)
 - [A group that fitted only in a small node's reserve stayed a replica short](bugs/replica-that-fits-only-in-the-reserve.md)
 - [A group without a majority pinned its node's log](bugs/waiting-group-pinned-the-log.md)
+- [A keeper dropped a zone that had moved twice](bugs/keeper-dropped-a-zone-that-moved-twice.md)
 - [A keeper that missed a split's maps dropped the zone](bugs/keeper-without-maps-dropped-a-zone.md)
 - [A node did not start on a full disk](bugs/start-on-a-full-disk.md)
 - [A node whose disk was too small gave up too little, too late](bugs/small-disk-gave-up-too-little.md)
 - [A node whose disk was too small hung for good](bugs/small-disk-deadlock.md)
 - [A node with a low disk could not be replaced under load](bugs/low-disk-could-not-be-replaced.md)
 - [A recovery under load waited for room for a copy of each busy group](bugs/recovery-waited-for-room.md)
+- [A replica that waits for a fork's room keeps another from returning](bugs/replica-that-takes-no-entries-holds-a-view.md)
+- [A restart in the middle of a split stopped the whole group](bugs/split-waited-for-room-for-ever.md)
 - [After an upgrade on tiny full disks, the cluster does not serve](bugs/upgrade-on-a-tiny-full-disk.md)
 - [Bulk updates on full disks stopped the cluster](bugs/updates-used-up-the-reserve.md)
 - [Cancels kept claims off a full disk](bugs/cancels-starved-claims.md)
@@ -642,6 +648,7 @@ Start with [the flush](decisions/flush-and-primary-partition.md), [operation IDs
 - [Requests without a deadline behind a blocked apply thread](bugs/blocked-apply-thread.md)
 - [Searches kept other zones' reads waiting](bugs/searches-kept-the-turn.md)
 - [The budget depends on a hint](bugs/budget-depends-on-a-hint.md)
+- [The limit on bytes in flight starved devices behind slow disks](bugs/flight-limit-starved-slow-disks.md)
 - [The retries of one large enqueue stopped its group](bugs/large-retry-without-end.md)
 
 ### Slow nodes and links
@@ -719,8 +726,10 @@ Start with [the flush](decisions/flush-and-primary-partition.md), [operation IDs
 - [A signal handler could still hang the Python client](bugs/python-handler-and-shared-locks.md)
 - [A signal handler overtook an operation whose ID was being saved](bugs/python-handler-in-before-send.md)
 - [A signal handler that used a busy Python session deadlocked](bugs/python-signal-handler.md)
+- [After a hiccup, a device under a new address waits for seconds](bugs/new-address-after-a-vain-dial.md)
 - [An asyncio feed ended for its second consumer](bugs/shared-asyncio-feed-ended.md)
 - [An asyncio feed from "now" began late, in silence](bugs/asyncio-feed-began-late.md)
+- [Behind a balancer, the Python client went back to a slow node](bugs/python-went-back-to-a-slow-node.md)
 - [Calls under asyncio outlasted their timeout](bugs/asyncio-calls-outlasted-their-timeout.md)
 - [Large requests never ended in Python and the recipe](bugs/python-large-transfers.md)
 - [On Python 3.11, `close()` in a signal handler could hang](bugs/one-lock-for-all-bodies.md)

@@ -19,6 +19,10 @@ Each fix's own page has the details. "Read" means that a model which did not mak
 | `ModelTest`, `WavesModelTest`, `AnswerChecks`, four tests of `next` | [An empty `next` is allowed at level 4](../decisions/bounding-searches.md). `WavesModelTest` always has tight limits, so it allows one at any time | Read: eased as far as the new promise, and that one further |
 | `ComparedReply`, the lab's `Writes` | A tag's claimed and overdue tasks are compared as a sum. Either answer is taken for a repeat ahead of a step | Read: **both looser than needed** |
 | `MixedRun` | It caps each entry's work. The caps were raised twice after failures | Read: stricter than before |
+| `SimulatedForks`, `SharedLogTest`, `RocksStoreTest`, `ThinLinkScenariosTest`, `SenderOrderChecker`, `PromotionsTest`, `GapTest`, the adoption's scenario | No unprepared fork is excused, an epoch's first message is no multicast, and stories take the steps that are now needed | Read |
+| `MachinePair`'s saved replies | Their order among other tasks is not compared | Read |
+| The bench's `silent-python` | It waits 10 s before each trial, and was not measured again | Read: **less strict** |
+| `LateWorkTest`, `StandbyScenariosTest` | The setup is a method, and two splits are allowed | None |
 | `MachinePair`, `ComparedReply` | Events of zones that have been given back, and a resume's list of prefixes, are not compared with 0.5.0. Neither is in a digest | None |
 | `true-words.test.js`, `supervisor.test.js`, `StandbyTest`, `test_alerts.py`, `RestoredTokenKeyTest` | New wording, one more series of the placement, labels that a rule makes, and old tokens that are now refused | None |
 
@@ -26,6 +30,7 @@ Each fix's own page has the details. "Read" means that a model which did not mak
 
 - Two scripts play a peer that knows only level 3, which is too old for a new cluster. Copies that say level 4 fail on 0.5.0, and pass now.
 - The script for a recovery in the middle of an upgrade is now refused that recovery. A copy takes both ways on that the refusal names, and passes. Its second reader found it as strict on the outcome, but its control does nothing, and one way would report the old bug as "not run".
+- The script for the storm of handshakes no longer knows the recipe. A second reader found its copy's port true, and its conditions as strict. But the copy measures capacity with devices that hedge, and its control kills no node.
 - A walk through promotions needs `--force` for its undoings.
 
 ## Promises
