@@ -12,4 +12,4 @@ Found by a model that tested [the rule for heirs](a-rebooted-keeper-passed-for-o
 
 **What remains.** The run above still loses its tasks, since the standby was cut after the empty disk had been filled. To close that, a release must name the disk that it was judged by. And if one of the keeper's own groups admits the empty disk meanwhile, the real disk is set aside whole, and a promotion does not look there.
 
-**Test.** `CustodyScenariosTest.aKeeperOnAWrongDataPathStillWaitsForAStaleHeir`.
+**Test.** `CustodyScenariosTest.aKeeperOnAWrongDataPathStillWaitsForAStaleHeir`. The test beside it, of a keeper that has filled a wrong path, shows what remains.

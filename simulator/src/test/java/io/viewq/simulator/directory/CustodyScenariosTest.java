@@ -15,6 +15,7 @@ import io.viewq.cluster.topology.Switches;
 import io.viewq.cluster.topology.Topology;
 import io.viewq.group.NodeId;
 import io.viewq.node.host.HostedCopy;
+import io.viewq.protocol.testing.KnownIssue;
 import io.viewq.simulator.check.CheckFailure;
 import io.viewq.simulator.cluster.Crowding;
 import io.viewq.simulator.cluster.Node;
@@ -141,6 +142,36 @@ final class CustodyScenariosTest {
     third.start();
     story.recover(story.promote(HOST).orElseThrow());
     story.require(late, /* isServed= */ true, "a task that the standby had is missing");
+  }
+
+  @Test
+  @KnownIssue("a keeper is released by what it shows on a wrong data path, for its real disk too")
+  void aKeeperThatHasFilledAWrongDataPathDeletesItsRealCopyThoughItsHeirIsStale() {
+    story.addStandby(2);
+    copyAll();
+    machines.runFor(15_000);
+    Node stale = machine(standby().nodes().getFirst());
+    Node good = machine(standby().nodes().getLast());
+    stale.crash();
+    var _ = awaitEnqueue();
+    machines.runFor(15_000);
+    home.forEach(Node::wipe);
+    Node third =
+        host.stream().filter(it -> !List.of(stale, good).contains(it)).findFirst().orElseThrow();
+    third.crash();
+    good.switchPath();
+    good.start();
+    stale.start();
+    machines.runFor(10_000);
+
+    order(new MapChange.AddStandby(SITE, HOST, /* mbit= */ 10, /* replicas= */ 1));
+    machines.await("it is released", PATIENCE_MILLIS, () -> standby().former().isEmpty());
+    good.switchPath();
+    good.start();
+
+    assertThatThrownBy(() -> machines.runFor(PATIENCE_MILLIS))
+        .isInstanceOf(CheckFailure.class)
+        .hasMessageContaining("the last copy of a task was deleted");
   }
 
   @Test
